@@ -37,6 +37,8 @@ type FleetView struct {
 	Holds []Hold `json:"holds,omitempty"`
 	// Unwatched lists the lines on which a fall in recall would go unnoticed, by reason.
 	Unwatched []Unwatched `json:"unwatched_lines,omitempty"`
+	// Uncapped lists, in the same form, the lines that mark every pass which their baseline rejects, whatever their cap.
+	Uncapped []Unwatched `json:"uncapped_lines,omitempty"`
 	Account
 }
 

@@ -57,7 +57,10 @@ func (v statusViewer) draw(p *page, s api.Status) {
 		drawSection(p, wary.of("Names with more than one key"), s.SecondKeys, shownTroubles)
 	}
 	drawHolds(p, s.Holds)
-	drawUnwatched(p, s)
+	if !s.Stale { // without a majority there are no reports to tell
+		drawLinesByReason(p, wary.of("Lines whose recall nothing watches"), s.Unwatched)
+		drawLinesByReason(p, strong.of("Lines whose marks have no cap"), s.Uncapped)
+	}
 	if census.Nodes == 0 {
 		return
 	}
@@ -113,19 +116,18 @@ func (v statusViewer) clip(p *page) {
 	}
 }
 
-// drawUnwatched says on which lines a fall in recall would go unnoticed. Without a majority there are no reports to tell.
-func drawUnwatched(p *page, s api.Status) {
-	if len(s.Unwatched) == 0 || s.Stale {
+func drawLinesByReason(p *page, title span, reasons []api.Unwatched) {
+	if len(reasons) == 0 {
 		return
 	}
 	p.gap()
-	p.line(wary.of("Lines whose recall nothing watches"))
+	p.line(title)
 	var rows [][]span
-	for _, u := range s.Unwatched[:min(len(s.Unwatched), p.rows(shownBlockers))] {
+	for _, u := range reasons[:min(len(reasons), p.rows(shownBlockers))] {
 		rows = append(rows, []span{plain.of("%s", words.Unwatched(u)), faint.of("%s", u.Reason)})
 	}
 	p.table("  ", rows)
-	if more := len(s.Unwatched) - len(rows); more > 0 {
+	if more := len(reasons) - len(rows); more > 0 {
 		p.line(faint.of("  and %d more: give a scope to see them", more))
 	}
 }

@@ -106,10 +106,13 @@ func labOf(served, held *health.Counts) lab {
 	if floor(rejects.defective, rejects.labelled)-onPasses > likelyLean {
 		most = shownLean(onRejects - onPasses)
 	}
+	// The cap has kept the others from the lab.
+	marked := served.OnlyIncumbent
+	marked.Judged = max(min(marked.Judged, marked.Labelled), marked.Judged-served.OverCap)
 	return lab{
 		lean:        max(0, min(most, onRejects-leastWrong(audits.defective, audits.labelled))),
 		secondLooks: new(sumOf(&all)).secondLooks(),
-		markedRate:  min(1, rate(&served.OnlyIncumbent, &held.OnlyCandidate)/rate(&served.OnlyCandidate, &held.OnlyIncumbent)),
+		markedRate:  min(1, rate(&marked, &held.OnlyCandidate)/rate(&served.OnlyCandidate, &held.OnlyIncumbent)),
 	}
 }
 
@@ -211,7 +214,7 @@ func upperShare(hits, others, n float64) float64 {
 
 // labelAlarm reports whether the lost defects have lately risen above their earlier share in usual, which is the scope
 // itself or its parent. A line is also given its plant as peers.
-func (h *history) labelAlarm(slack float64, usual, others *history, secondLooks bool) bool {
+func (h *history) labelAlarm(slack float64, usual, others *history, secondLooks bool, odds float64) bool {
 	// So high a share is never usual, and so many defects among the lost parts are never wrong labels.
 	const grossShare, beyondWrong = 0.5, 2 * mostWrong
 	var recent, othersRecent signs
@@ -230,7 +233,7 @@ func (h *history) labelAlarm(slack float64, usual, others *history, secondLooks 
 		earlier := usual.all.less(&recent)
 		margin := slack + max(min(grossShare, upperShare(earlier.lost, 0, earlier.lost+earlier.joint)), cleared)
 		runs := 1 + max(runExcess(recent.lostRuns, recent.lost), runExcess(usual.all.lostRuns, usual.all.lost))
-		if margin >= 1 || (balance{against: recent.lost, even: recent.joint, runs: runs}).shareAbove(margin) < holdOdds {
+		if margin >= 1 || (balance{against: recent.lost, even: recent.joint, runs: runs}).shareAbove(margin) < odds {
 			continue
 		}
 		// More false rejects of the old version's bring more wrong labels, but leave the defective share of the lost parts as it was.
@@ -243,7 +246,7 @@ func (h *history) labelAlarm(slack float64, usual, others *history, secondLooks 
 		if secondLooks {
 			share = min(share, mostWrongTwice)
 		}
-		if (balance{against: recent.lost, even: recent.goodLost, runs: runs}).shareAbove(share) >= holdOdds {
+		if (balance{against: recent.lost, even: recent.goodLost, runs: runs}).shareAbove(share) >= odds {
 			return true
 		}
 	}
@@ -258,7 +261,7 @@ func (s *signs) disagreements() balance {
 
 // surgeAlarm reports whether the lost parts have risen against the gained ones within so many minutes. It needs no labels.
 // A plant's hold stands in for those of its lines, so its lift answers their alarms too.
-func (h *history) surgeAlarm(slack float64, minutes int64, parent *history) bool {
+func (h *history) surgeAlarm(slack float64, minutes int64, parent *history, odds float64) bool {
 	var recent signs
 	for i := 0; windowEdges[i] <= minutes*3/2; i++ {
 		recent.add(&h.windows[i], 1)
@@ -269,7 +272,7 @@ func (h *history) surgeAlarm(slack float64, minutes int64, parent *history) bool
 				margin = max(margin, cleared.harm())
 			}
 		}
-		if margin += slack; margin > -1 && margin < 1 && recent.disagreements().above(margin) >= holdOdds {
+		if margin += slack; margin > -1 && margin < 1 && recent.disagreements().above(margin) >= odds {
 			return true
 		}
 	}
@@ -279,7 +282,7 @@ func (h *history) surgeAlarm(slack float64, minutes int64, parent *history) bool
 // collapseAlarm reports whether a promoted version passes far more of the rejects than in its rollout, or under a hold of the
 // scope or its parent that was lifted. The surge alarm misses that where nearly all disagreements were lost parts before.
 // No other part moves its margin, or a loss that begins early or grows slowly would become the usual share.
-func (h *history) collapseAlarm(slack float64, parent *history) bool {
+func (h *history) collapseAlarm(slack float64, parent *history, odds float64) bool {
 	known, cleared := lostRejects(&h.known), lostRejects(&h.cleared)
 	margin := slack + 1/math.Sqrt(known.base()+cleared.base()+4)
 	known.even += unnoticed
@@ -287,7 +290,7 @@ func (h *history) collapseAlarm(slack float64, parent *history) bool {
 	rings := func(s signs) bool {
 		now := lostRejects(&s)
 		now.runs = s.disagreements().runs
-		return margin < 1 && now.above(margin) >= tripOdds
+		return margin < 1 && now.above(margin) >= odds
 	}
 	var recent signs
 	for i := range h.windows {

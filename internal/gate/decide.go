@@ -326,11 +326,14 @@ func (h *hearing) hearCharges(u *unit) {
 	}
 }
 
-// alerts names the faults in a line's references, or in a plant's labels.
+// alerts names the faults in a line's references or frames, or in a plant's labels.
 func (h *hearing) alerts(u *unit) (alerts []string) {
 	say := func(format string, args ...any) { alerts = append(alerts, fmt.Sprintf(format, args...)) }
 	if c := h.References[u.line.ID].Counts; 10*c.Unreadable > c.Scored()+c.Left {
 		say("the old version cannot score about %d reference images of %s, so they are left out: import the bytes that a station sends", c.Unreadable, u.scope)
+	}
+	if u.line.BadFrames {
+		say("the frames of %s have raised an alarm, and parts whose frames cannot show a defect do not count: check its cameras", u.scope)
 	}
 	if u.level == plantLevel && new(sumOf(&u.recent.Tally)).onlyFinds() {
 		say("no reject of %s is labelled good, and many have no label, so its counts prove little: label the parts found good too", u.scope)

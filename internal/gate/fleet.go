@@ -43,7 +43,7 @@ func (f *Fleet) judge() (v Verdict) {
 	all := f.sums(func(*health.Tally) bool { return true })
 	labs := f.labs()
 	whole, secondLooks := f.history("", labs), !slices.ContainsFunc(labs, func(l lab) bool { return !l.secondLooks })
-	labelsRing := whole.labelAlarm(fleetLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks)
+	labelsRing := whole.labelAlarm(fleetLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks, holdOdds)
 	v.Withdraw = all.proof(f.AllowedLoss, labs, labelsRing)
 	for _, h := range f.Holds {
 		held := f.sums(func(t *health.Tally) bool { return t.Epoch >= h.Began })
@@ -64,11 +64,11 @@ func (f *Fleet) judge() (v Verdict) {
 	}
 	if labelsRing {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundDoubtfulLoss, ""))
-	} else if whole.surgeAlarm(surge, hour, &whole) {
+	} else if whole.surgeAlarm(surge, hour, &whole, holdOdds) {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundSurge, ""))
 	}
 	for _, name := range all.classes() {
-		if class := f.history(name, labs); len(v.Holds) == 0 && class.labelAlarm(fleetClassLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks) {
+		if class := f.history(name, labs); len(v.Holds) == 0 && class.labelAlarm(fleetClassLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks, holdOdds) {
 			v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundDoubtfulLoss, name))
 		}
 	}

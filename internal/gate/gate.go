@@ -112,6 +112,8 @@ type Line struct {
 	Cleared, LossAccepted bool
 	// Idle marks a line that has long judged no part, and Unlabelled one that has long worked without a label that counts.
 	Idle, Unlabelled bool
+	// BadFrames says that its watch has an alarm on its frames.
+	BadFrames bool
 	// Unheard says that HQ's leader has no counts of its plant, and cannot tell whether there are any.
 	Unheard bool
 }

@@ -58,7 +58,7 @@ func unpaired(t health.Tally) health.Tally {
 	c.Passed.Add(&c.Neither)
 	c.Passed.Add(&c.OnlyIncumbent)
 	c.Both, c.OnlyCandidate, c.Neither, c.OnlyIncumbent = health.Cell{}, health.Cell{}, health.Cell{}, health.Cell{}
-	c.PassedOver, t.Classes = 0, nil
+	c.PassedOver, c.OverCap, t.Classes = 0, 0, nil
 	return t
 }
 

@@ -56,6 +56,8 @@ type Observation struct {
 	Late, Failed bool
 	// BaselineLate says that the baseline did either.
 	BaselineLate bool
+	// OverCap says that the cap left each of the baseline's rejects of it unmarked, since other parts had higher scores.
+	OverCap bool
 	// Views counts the verdicts on it that have come so far.
 	Views int
 	// Label is the first label, or its latest correction, and SecondLook that of another inspector.

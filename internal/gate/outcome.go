@@ -5,10 +5,10 @@ import "kestrel/internal/health"
 // outcome is all that counts say of one part, or else of its label. The zero value is none.
 type outcome struct {
 	// Kind is kinds for a part that is in no cell.
-	Kind                                            kind
-	Judged, PassedOver, Late, Failed, IncumbentLate bool
-	Label, SecondLook                               Label
-	Class                                           string
+	Kind                                                     kind
+	Judged, PassedOver, OverCap, Late, Failed, IncumbentLate bool
+	Label, SecondLook                                        Label
+	Class                                                    string
 }
 
 // outcomes returns the part's and its label's.
@@ -23,7 +23,8 @@ func (o *Observation) outcomes() (part, label outcome) {
 	if scored && o.Label != Unlabelled {
 		label = outcome{Kind: k, Label: o.Label, SecondLook: o.SecondLook, Class: o.Class}
 	}
-	return outcome{Kind: k, Judged: true, PassedOver: k == lost && !o.Shadow, Late: o.Late, Failed: o.Failed, IncumbentLate: o.BaselineLate}, label
+	passedOver := k == lost && !o.Shadow
+	return outcome{Kind: k, Judged: true, PassedOver: passedOver, OverCap: passedOver && o.OverCap, Late: o.Late, Failed: o.Failed, IncumbentLate: o.BaselineLate}, label
 }
 
 // count adds n like it with their runs, or takes them out if n is negative.
@@ -36,6 +37,7 @@ func (o *outcome) count(t *health.Tally, n, runs int64) {
 	}
 	counts.Late += n * one(o.Late)
 	counts.PassedOver += n * one(o.PassedOver)
+	counts.OverCap += n * one(o.OverCap)
 	c := counts.Cells()[o.Kind]
 	c.Judged += n * one(o.Judged)
 	c.PartRuns += runs * one(o.Judged)

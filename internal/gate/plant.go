@@ -28,6 +28,8 @@ type Verdict struct {
 	Lifts []plan.Hold
 	// Withdraw is set if the version is proven worse.
 	Withdraw *Charge
+	// MayCap lists the lines whose nodes may cap their marks. Only a plant's verdict has any.
+	MayCap []fleet.LineID
 }
 
 // plantView is one look at a release in a plant.
@@ -108,6 +110,7 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 	v.Lifts = slices.DeleteFunc(v.Lifts, func(h plan.Hold) bool {
 		return slices.ContainsFunc(v.Verdict.Holds, func(c Charge) bool { return c.Scope == h.Scope })
 	})
+	v.MayCap = v.mayCap()
 	return v.Verdict
 }
 
@@ -389,7 +392,7 @@ func (v *plantView) listen() {
 		return
 	}
 	for _, c := range v.pool(func(line *lineView) health.Tally { return line.all }).Classes {
-		if class := whole(c.Class); !v.onlyFloors() && class.labelAlarm(plantClassLevel.allowing(v.allowed).slack, &before, nil, v.lab.secondLooks) {
+		if class := whole(c.Class); !v.onlyFloors() && class.labelAlarm(plantClassLevel.allowing(v.allowed).slack, &before, nil, v.lab.secondLooks, holdOdds) {
 			v.hold(alarm(plant, plan.GroundDoubtfulLoss, c.Class))
 		}
 	}
@@ -424,9 +427,9 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, l
 	}
 	switch {
 	case v.onlyFloors():
-	case own.labelAlarm(level.slack, usual, others, v.lab.secondLooks):
+	case own.labelAlarm(level.slack, usual, others, v.lab.secondLooks, holdOdds):
 		return plan.GroundDoubtfulLoss
-	case own.surgeAlarm(slack, minutes, usual), v.Running == nil && own.collapseAlarm(level.surge, usual):
+	case own.surgeAlarm(slack, minutes, usual, holdOdds), v.Running == nil && own.collapseAlarm(level.surge, usual, tripOdds):
 		return plan.GroundSurge
 	case late && v.criteria().FalseRejectRise() < extraRejectsLimit:
 		// Its labels may have lifted its hold on recall alone, so they must vouch for the extra rejects of its shadow too.

@@ -53,7 +53,7 @@ func WellFormed(t *health.Tally) bool {
 		return within(0, c.Judged, c.Labelled, c.Defective, c.Confirmed, c.Overturned) && within(-most, c.DefectRuns, c.PartRuns) && c.Confirmed <= c.Defective
 	}
 	c := &t.Counts
-	ok := within(0, t.Labels, t.Dropped, c.PassedOver, c.Late, c.Errors, c.IncumbentLate, c.LateSeconds, t.Stretch.Minutes, t.Span.Minutes) && within(-most, t.Stretch.From, t.Span.From)
+	ok := within(0, t.Labels, t.Dropped, c.PassedOver, c.OverCap, c.Late, c.Errors, c.IncumbentLate, c.LateSeconds, t.Stretch.Minutes, t.Span.Minutes) && within(-most, t.Stretch.From, t.Span.From)
 	for _, cell := range c.Cells() {
 		ok = ok && fits(cell) && cell.Defective+cell.Overturned <= cell.Labelled
 	}

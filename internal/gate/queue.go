@@ -34,6 +34,8 @@ func (o Observation) Want() Want {
 		return WantDecoy
 	case o.Label != Unlabelled || !rejected:
 		return WantNothing
+	case passed && o.OverCap: // it has left with the good parts, and the gate does not wait for its label
+		return WantNothing
 	case passed:
 		return WantDisagreement
 	}

@@ -41,6 +41,9 @@ type sum struct {
 	picked bool
 	// rejectedLost is the share of the lost parts whose verdict was a reject.
 	rejectedLost float64
+	// overCap counts the lost parts that the cap left unmarked for their low scores. The marked ones are no fair sample of
+	// those, so they are in no cell, and count as good.
+	overCap float64
 	// lean bounds how much more often the lab calls a good part defective if its verdict was a reject.
 	lean float64
 	// quiet is a number of joint defects that the parts themselves count as, if all had labels.
@@ -58,6 +61,8 @@ func sumOf(t *health.Tally) sum {
 			s.cells[k], s.picked = cell{parts: float64(c.Judged)}, true
 		}
 	}
+	s.overCap = min(float64(t.Counts.OverCap), s.cells[lost].parts)
+	s.cells[lost].parts -= s.overCap
 	return s
 }
 
@@ -248,6 +253,9 @@ func (m *measure) level(sums []sum, rank int, c claim, margin float64) balance {
 			b.even += rate * s.cells[k].parts
 		}
 		for _, scored := range m.labelled {
+			if scored.kind == lost {
+				b.count(scored.good, rate*s.overCap)
+			}
 			all := &s.cells[scored.kind]
 			if all.empty() {
 				continue

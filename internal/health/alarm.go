@@ -53,9 +53,9 @@ type signWords struct {
 
 // signs has causes before their effects: a black frame is also dark and faded, and it stops the rejects.
 var signs = []signWords{
-	{FramesBlack, "frames are black, and those parts are marked reinspect: check the light, the lens and the trigger"},
-	{FramesSaturated, "frames are saturated, and those parts are marked reinspect: check the exposure and the light"},
-	{FramesFrozen, "the camera is frozen: different parts have the same frame, and are marked reinspect"},
+	{FramesBlack, "frames are black: check the light, the lens and the trigger"},
+	{FramesSaturated, "frames are saturated: check the exposure and the light"},
+	{FramesFrozen, "the camera is frozen: different parts have the same frame"},
 	{FramesDark, "frames are much darker than usual: check the light and the exposure"},
 	{FramesBlurred, "frames are blurred: check the focus, the lens and the exposure time"},
 	{FramesFaded, "frames have faded to far less contrast than usual: check the lens and the light"},
@@ -74,8 +74,14 @@ func (s Sign) Rank() int {
 	return slices.IndexFunc(signs, func(w signWords) bool { return w.sign == s })
 }
 
+// OfFrames reports whether the sign is in the frames themselves.
+func (s Sign) OfFrames() bool { return s.Rank() >= 0 && s.Rank() <= FramesNoisy.Rank() }
+
 // Words says what was seen and what to do. It can follow a line's name and a colon.
 func (s Sign) Words() string {
+	if s.OfFrames() {
+		return signs[s.Rank()].words + ". Every pass is marked reinspect while the alarm lasts"
+	}
 	if i := s.Rank(); i >= 0 {
 		return signs[i].words
 	}

@@ -133,6 +133,8 @@ type Counts struct {
 	KeptPassed   Cell `json:"kept_passed,omitzero"`
 	// PassedOver counts the parts in OnlyIncumbent on which the candidate gave the verdict, so that no inspector saw a reject.
 	PassedOver int64 `json:"passed_over,omitempty"`
+	// OverCap counts those of them that the cap on marks left unmarked for their low scores.
+	OverCap int64 `json:"over_cap,omitempty"`
 	// Late counts the parts in the cells that the candidate scored after the deadline.
 	Late int64 `json:"late,omitempty"`
 	// Errors counts the parts that the candidate failed to score. They are in no cell.
@@ -176,6 +178,7 @@ func (c *Counts) Add(other *Counts) {
 		cell.Add(theirs[i])
 	}
 	c.PassedOver += other.PassedOver
+	c.OverCap += other.OverCap
 	c.Late += other.Late
 	c.Errors += other.Errors
 	c.IncumbentLate += other.IncumbentLate

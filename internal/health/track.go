@@ -35,6 +35,8 @@ type Track struct {
 	LoadMillis int64 `json:"load_ms,omitempty"`
 	// Idle says that the name is loaded but has had no part for health_max_age, on a line with several names.
 	Idle bool `json:"idle,omitempty"`
+	// Uncapped says that the node marks every pass that Second rejects, since the line's labels do not let it cap those marks.
+	Uncapped bool `json:"uncapped,omitempty"`
 	// NoSlot says that the name has no second opinion for want of a slot.
 	NoSlot bool `json:"no_slot,omitempty"`
 }

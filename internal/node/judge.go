@@ -3,12 +3,10 @@ package node
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/gate"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
@@ -199,19 +197,7 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 		ID: j.ID, Time: time.Now(), Epoch: duty.Epoch, Version: given.slot.version,
 		Reject: given.Reject, Score: given.Score, Scored: true,
 	}
-	blind, doubtful := n.blind(j, given), n.verdictInDoubt(j, given)
-	j.record.Reinspect = blind || doubtful || !n.trusted(j, given, duty)
-	for _, other := range j.opinions {
-		if other == given || other.slot.version != duty.Second || !other.ended() || other.err != nil && !other.failedOnContent() {
-			continue
-		}
-		// What a model fails on may be the very defect, as when a score overflows.
-		disagrees := gate.Reinspect(gate.OpinionOf(given.Reject), gate.OpinionOf(other.Reject || other.err != nil))
-		mark, weight := n.stream(j.model).sampler.Part(duty.ReinspectCap, disagrees, rand.Float64())
-		if !j.record.Reinspect {
-			j.record.Reinspect, j.record.Weight = mark, uint32(weight)
-		}
-	}
+	n.mark(j, given, duty)
 	failed, due := j.unreadBy(), false
 	if errors.Is(j.first.err, runtime.ErrDoubtfulFrame) && !j.track.Untried(failed) {
 		failed, due = "", j.track.RefusedDoubtfulFrame(failed)

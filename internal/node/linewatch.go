@@ -57,7 +57,7 @@ func (n *node) recallLimits() guidances {
 	all := guidances{"": saved.Guidance}
 	maps.Copy(all, saved.Named)
 	for model, g := range all {
-		n.counter(model).Limits = g.Limits
+		n.counter(model).Follow(g)
 	}
 	return all
 }
@@ -97,7 +97,8 @@ func (n *node) sendRound(ctx context.Context, all guidances) (newAlarm bool) {
 		g := before.Follow(answers[i])
 		changed = changed || !g.SaysTheSame(before)
 		newAlarm = newAlarm || slices.ContainsFunc(g.Standing(), func(name string) bool { return !slices.Contains(before.Standing(), name) })
-		all[counts.Model], n.counter(counts.Model).Limits = g, g.Limits
+		all[counts.Model] = g
+		n.counter(counts.Model).Follow(g)
 		n.regions.accept(counts.Model, g.Summary.Accepted)
 	}
 	n.mu.Unlock()

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/poll"
 	"kestrel/oip"
 )
@@ -111,5 +113,51 @@ func TestAMatesScoresStillCountAfterARestart(t *testing.T) {
 	saveScores(t.Context(), dir, scores)
 	if votes := recallScores(dir).votesOn("v2", runtime.SampleScores{0.4, 0.4, 0.4}); !votes.outvoted() {
 		t.Errorf("the votes are %+v", votes)
+	}
+}
+
+func TestTheCapAppliesOnlyWhereTheDutySaysSoAndSparesTheClearestRejects(t *testing.T) {
+	for _, marking := range []swap.Marking{swap.MarkAll, swap.MarkByLot, swap.MarkHighest} {
+		duty := swap.Duty{Version: "v2", Second: "v1", Newer: "v2", ReinspectCap: 0.05, Marking: marking}
+		n, j := judging(t, duty)
+		var marks, clearMarks, overCap int
+		for i := range 5000 {
+			// The baseline rejects low scores, and one part in a hundred clearly.
+			j.second.Result = runtime.Result{Reject: true, Below: true, Score: float32(min(i%100, 1))}
+			if v, _, _ := n.conclude(j); v.Reinspect && i%100 == 0 {
+				clearMarks++
+			} else if v.Reinspect {
+				marks++
+			} else if j.record.OverCap {
+				overCap++
+			}
+		}
+		marks += clearMarks
+		if (marks == 5000) != (marking == swap.MarkAll) || (clearMarks >= 48) == (marking == swap.MarkByLot) || (overCap > 0) != (marking == swap.MarkHighest) {
+			t.Errorf("with marking %d, %d parts are marked, %d of 50 clear ones, and %d recorded as over the cap", marking, marks, clearMarks, overCap)
+		}
+	}
+}
+
+func TestAPassIsMarkedDuringAnAlarmOnFramesAndIsNoEvidenceWithoutASecondOpinion(t *testing.T) {
+	for _, c := range []struct {
+		sign                             health.Sign
+		reject, alone, marked, untrusted bool
+	}{
+		{sign: health.FramesFaded, marked: true},
+		{sign: health.FramesFaded, reject: true},
+		{sign: health.FramesFaded, alone: true, marked: true, untrusted: true},
+		{sign: health.FramesFaded, alone: true, reject: true, untrusted: true},
+		{sign: health.RejectsFell, alone: true},
+	} {
+		n, j := judging(t, swap.Duty{Version: "v2", Second: "v1", Newer: "v2"})
+		n.counter("").Follow(linewatch.Guidance{Alarms: []linewatch.Alarm{{Sign: c.sign}}})
+		j.first.Reject = c.reject
+		if c.alone {
+			j.second, j.opinions = nil, j.opinions[:1]
+		}
+		if v, _, _ := n.conclude(j); v.Reinspect != c.marked || j.record.Untrusted != c.untrusted {
+			t.Errorf("for %+v the record is %+v", c, j.record)
+		}
 	}
 }

@@ -181,7 +181,7 @@ func newSite(m *host.Machine) (*site, error) {
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, ledgerName), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
-		Labelled: s.labelled, References: s.references, OthersCopied: s.references.Copied,
+		Labelled: s.labelled, MayCap: s.mayCap, References: s.references, OthersCopied: s.references.Copied,
 		Orders: s.orders, Built: s.built, Spares: s.spares.count, Isolated: s.isolated,
 	})
 	if err != nil {

@@ -11,6 +11,9 @@ import (
 func figuresOf(t *health.Tally, usual *health.Counts) Figures {
 	const both, onlyOld, onlyNew, neither, rejected, passed = 0, 1, 2, 3, 4, 5
 	cells, usualCells := t.Counts.Cells(), usual.Cells()
+	// The marked parts are no fair sample of those that the cap left unmarked for their low scores. Those count as good.
+	usualCells[onlyOld] = new(*usualCells[onlyOld])
+	usualCells[onlyOld].Judged -= usual.OverCap
 	rate := func(k int) float64 {
 		return float64(usualCells[k].Labelled) / float64(max(1, usualCells[k].Judged, usualCells[k].Labelled))
 	}
@@ -49,7 +52,7 @@ func figuresOf(t *health.Tally, usual *health.Counts) Figures {
 	c := cells[:]
 	f := Figures{All: Counts{
 		parts: float64(t.Counts.Total().Judged), labels: float64(t.Counts.Total().Labelled),
-		newRejects: at(compared, good, c, both, onlyNew), oldRejects: at(compared, good, c, both, onlyOld),
+		newRejects: at(compared, good, c, both, onlyNew), oldRejects: at(compared, good, c, both, onlyOld) + round(compared*float64(t.Counts.OverCap)),
 		allRejects: at(rejects, good, c, both, onlyNew, rejected),
 		audited:    at(all, defective, c, both, onlyOld, onlyNew, neither, rejected, passed), missed: at(all, defective, c, onlyOld, neither, passed),
 	}}

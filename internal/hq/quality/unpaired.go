@@ -31,6 +31,7 @@ func noteUnpaired(unpaired, before []health.Tally, t *health.Tally) []health.Tal
 		return unpaired
 	}
 	lost := health.Tally{Key: t.Key, Classes: old.Classes}
+	lost.Counts.OverCap = max(0, old.Counts.OverCap-t.Counts.OverCap)
 	for k := range pairedCells {
 		*lost.Counts.Cells()[k] = less(*old.Counts.Cells()[k], *t.Counts.Cells()[k])
 	}

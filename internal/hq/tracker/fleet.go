@@ -42,7 +42,7 @@ func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now ti
 	if scope == fleet.Everything && !brief {
 		view.Nodes, view.Lines = slices.Grow(view.Nodes, len(t.nodes)), slices.Grow(view.Lines, len(within))
 	}
-	unwatched := blindSpots{}
+	unwatched, marking := blindSpots{}, blindSpots{}
 	var row account.Line
 	for _, p := range s.Fleet.Plants {
 		if !slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return within[line.ID] != "" }) {
@@ -56,6 +56,7 @@ func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now ti
 				for _, track := range row.Loaded() {
 					if t.uses(line, track.Model) {
 						unwatched.add(t.blindSpot(s, &p, &track), line.ID)
+						marking.add(uncapped(&track), line.ID)
 					}
 				}
 			}
@@ -74,6 +75,7 @@ func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now ti
 	}
 	view.Mark, view.SecondKeys = s.Point().Mark, s.Rivalries(scope)
 	view.Unlisted, view.Unwatched = t.unlisted(s, scope, now), unwatched.view(s.Fleet)
+	view.Uncapped = marking.view(s.Fleet)
 	view.Holds = t.holds(s, within, now)
 	return view, nil
 }

@@ -40,6 +40,8 @@ type scenario struct {
 	// one has four times the defects.
 	drifts, surges bool
 	labels         habits
+	// followsMarks says that a run goes on after the promotion, for as long as the version serves where it is worse.
+	followsMarks bool
 	// diverts says that the stations hold back the parts that carry reinspect.
 	diverts bool
 	// shed is the share of the rejected and defective parts that get no second opinion, in a wave without shadow.

@@ -25,6 +25,7 @@ var (
 	slowestTrip       = figure{name: "out of service, slowest run", unit: " s", of: mostSeconds, ownOnly: true}
 	notShipped        = figure{name: "not shipped without a person", unit: "%", of: share(func(e ending) bool { return e.outcome != gate.Advance })}
 	served            = figure{name: "gave verdicts where it is worse", unit: "%", of: share(func(e ending) bool { return e.served })}
+	capped            = figure{name: "capped its marks where it is worse", unit: "%", of: share(func(e ending) bool { return e.capped })}
 	falseAlarm        = figure{name: "paused or rolled back", unit: "%", of: share(stopped)}
 	minutesToPass     = figure{name: "minutes to ship, median", of: median(endedIn(gate.Advance), minutes)}
 	minutesToStop     = figure{name: "minutes to pause or roll back, median", of: median(stopped, minutes)}

@@ -79,7 +79,9 @@ func (w *world) judgePlants() (withdrawn bool) {
 		if age {
 			p.watch.Age(clock(w.now))
 		}
-		withdrawn = w.obeyVerdict(p.watch.Judge(p.release, clock(w.now-1))) || withdrawn
+		v := p.watch.Judge(p.release, clock(w.now-1))
+		w.capped = w.capped || slices.ContainsFunc(p.lines, func(l *line) bool { return w.worse(l) && slices.Contains(v.MayCap, l.id) })
+		withdrawn = w.obeyVerdict(v) || withdrawn
 	}
 	w.sendPlans()
 	return withdrawn

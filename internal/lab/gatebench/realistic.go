@@ -71,6 +71,8 @@ func withReferences(origin gate.Origin) change { return func(s *scenario) { s.re
 // halfOfReinspect is a plant whose stations hold back only half of the parts that carry reinspect.
 func halfOfReinspect(s *scenario) { s.labels.reinspect.share = 0.5 }
 
+func followingMarks(s *scenario) { s.followsMarks = true }
+
 func stale(s *scenario) { s.staleReferences = true }
 
 func badCanary(s *scenario) { s.badCanary = true }
@@ -152,7 +154,7 @@ func (t *table) wrongDecisions() {
 	add("equal, one slot, min_recall, 0.1% wrong", 0.98, []change{oneSlot, audited, wrongLabels(0.001)}, kept, target{notShipped, 1}, target{minutesToPass, noTarget})
 	add("equal, one slot, defects dealt unevenly", 0.98, []change{oneSlot, wrongLabels(0.001), unevenly}, kept)
 	add("one slot, one line blind", 0, []change{oneSlot, wrongLabels(0.001), onlyIn("p24/l25")}, stopped)
-	add("one line of 600 at 0.90", 0.90, []change{onlyIn("p24/l25")}, target{passed, noTarget})
+	add("one line of 600 at 0.90", 0.90, []change{onlyIn("p24/l25"), followingMarks}, target{passed, noTarget}, target{capped, 1})
 	add("one line of 600 at 0.50", 0.50, []change{onlyIn("p24/l25")}, target{passed, noTarget})
 	add("one line of 600 blind", 0, []change{onlyIn("p24/l25")}, stopped, target{served, 1})
 	add("one line of 600 blind, fixed delays", 0, []change{onlyIn("p24/l25"), fixedDelays}, stopped, target{served, 1})

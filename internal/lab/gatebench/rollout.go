@@ -119,7 +119,10 @@ func wholeRollout(w *world) trial {
 			return trial{paired: end}
 		}
 		if w.pass(decision); w.hq.Rollouts[candidate].Phase == api.Done {
-			return trial{paired: w.followLateLines(end)}
+			plants := slices.Clone(w.plants)
+			end = w.followLateLines(end)
+			end.capped = w.followsMarks && end.outcome == gate.Advance && w.followMarks(plants)
+			return trial{paired: end}
 		}
 	}
 }
@@ -148,6 +151,18 @@ func (w *world) followLateLines(end ending) ending {
 		end.outcome = gate.Wait
 	}
 	return end
+}
+
+// followMarks runs the plants in which the promoted version is worse for up to a day, and reports whether they cap its marks there.
+func (w *world) followMarks(plants []*plant) bool {
+	w.plants = slices.DeleteFunc(plants, func(p *plant) bool { return !slices.ContainsFunc(p.lines, w.worse) })
+	for end := w.now + day; w.now < end && !w.capped; {
+		w.stride = longStride
+		if w.advance(); w.judgePlants() {
+			break
+		}
+	}
+	return w.capped
 }
 
 // obey gives every line what its plant's plan asks for in the rollout's wave.

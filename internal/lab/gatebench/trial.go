@@ -32,6 +32,8 @@ type ending struct {
 	heldShare float64
 	// served says that it gave verdicts on a line on which it is worse.
 	served bool
+	// capped says that such a line capped its marks, so that a lost defect could pass unmarked there.
+	capped bool
 }
 
 // trial is one run, as the two gates ended it.

@@ -97,8 +97,10 @@ type world struct {
 	epoch   plan.Epoch
 	// alarmed says that an alarm has held some scope, and served that the candidate has given verdicts where it is worse.
 	alarmed, served bool
-	agedAt          int
-	reported        map[fleet.LineID]health.References
+	// capped says that a plant has let such a line cap its marks.
+	capped   bool
+	agedAt   int
+	reported map[fleet.LineID]health.References
 	// defects counts the labelled defects so far, and lost the defects that only the baseline rejected. Those in
 	// shipped left the station.
 	defects, lost, shipped int

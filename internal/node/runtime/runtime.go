@@ -39,6 +39,8 @@ type Result struct {
 	Reject bool
 	// Score is the finite number that was compared with the threshold. For a detector that found nothing it is 0.
 	Score float32
+	// Below says that low scores reject.
+	Below bool
 	// Class names the defect that the score belongs to. It is empty if the model names none, or has found nothing.
 	Class string
 	// Outputs are the tensors that the model.json names for stations, such as boxes. None is called reject, reinspect,

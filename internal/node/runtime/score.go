@@ -25,7 +25,7 @@ func (o *output) judge(scores, classes oip.Tensor, t thresholds) (Result, error)
 		return Result{}, err
 	}
 	// A model that looks for what must be there, such as a bolt, rejects a part on which it finds nothing.
-	result, found := Result{Reject: o.below}, false
+	result, found := Result{Reject: o.below, Below: o.below}, false
 	for class, score := range best {
 		if score == notFound || t[class] == never {
 			continue
@@ -41,7 +41,7 @@ func (o *output) judge(scores, classes oip.Tensor, t thresholds) (Result, error)
 		if found && !outranks {
 			continue
 		}
-		result, found = Result{Reject: reject, Score: score}, true
+		result, found = Result{Reject: reject, Score: score, Below: o.below}, true
 		if o.classes != nil {
 			result.Class = o.classes[class]
 		}

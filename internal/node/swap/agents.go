@@ -28,6 +28,7 @@ type agent struct {
 	// behind says that it answered with a lower epoch than the node had told it of.
 	behind     bool
 	wantsProof bool
+	mayCap     []poll.Comparison
 	// references has what the line's references ask under each model name.
 	references map[fleet.ModelName]poll.Scoring
 }
@@ -59,7 +60,7 @@ type Question struct {
 // Poll returns the next poll for an agent.
 func (n *Node) Poll(now time.Duration, agent int) Question {
 	a := n.agents[agent]
-	p := poll.Poll{Statement: n.statement, Seen: a.view}
+	p := poll.Poll{Statement: n.statement, Seen: a.view, MayCap: a.mayCap}
 	p.Report.Beacon = a.beacon
 	for _, other := range n.agents {
 		if other.name != a.name && other.download != nil && now-other.heard < poll.MaxPollWait {
@@ -95,7 +96,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	n.agents[q.Agent] = agent{
 		name: a.Sender,
 		view: a.View, beacon: a.Beacon, onDisk: a.OnDisk, line: a.Line, asked: q.asked, heard: now, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
-		references: a.Scorings(), download: a.Download,
+		references: a.Scorings(), download: a.Download, mayCap: a.MayCap,
 	}
 	if restocked {
 		n.noteAgentsStock()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
 )
 
 // Duty says how to judge the next part.
@@ -18,8 +19,10 @@ type Duty struct {
 	Fallback plan.Version
 	// Second gives the second opinion, if there is one.
 	Second plan.Version
-	// ReinspectCap is the share of parts that the second opinion may send to re-inspection. Zero is no limit.
+	// ReinspectCap is the share of parts that the second opinion may send to re-inspection, and Marking says whether that
+	// applies now. Zero is no limit.
 	ReinspectCap float64
+	Marking      Marking
 	// Newer is the version on trial: the offer, or the newer of two taken releases. It is neither Version nor Second on
 	// a node that stays on the baseline while its line mates try the candidate.
 	Newer plan.Version
@@ -52,7 +55,7 @@ func (t *Track) duty() Duty {
 			d.Second, d.Baseline = d.Fallback, newest(c.older(served)).Version
 		}
 		if offer.Unwatched {
-			d.ReinspectCap = offer.MaxReinspect()
+			d.ReinspectCap, d.Marking = offer.MaxReinspect(), MarkByLot
 		}
 	case isOffered && !takesPart && offered.Shadow && offered.Version != t.serving:
 		d.try(offered)
@@ -62,6 +65,8 @@ func (t *Track) duty() Duty {
 		d.Newer, d.Second, d.ReinspectCap = t.serving, d.Fallback, served.MaxReinspect()
 		if c.track.Uncovered(served) {
 			d.ReinspectCap = 0
+		} else if t.mayCap(poll.Comparison{Version: served.Version, Since: served.Since, Baseline: d.Second}) {
+			d.Marking = MarkHighest
 		}
 	}
 	return d

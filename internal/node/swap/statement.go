@@ -77,6 +77,7 @@ func (t *Track) report(duty Duty, fetch health.Fetch) health.Track {
 	}
 	if t.serving != "" {
 		r.Since, r.Invited, r.Idle = t.served().Since, t.invited(), t.idle(t.model)
+		r.Uncapped = duty.Marking == MarkAll && duty.ReinspectCap > 0 && duty.ReinspectCap < 1
 		r.NoSlot = t.cramped && t.needed(t.model) && (t.hasNewer() || t.hasSecond())
 	}
 	if t.versions.failed(t.aim.Version) {

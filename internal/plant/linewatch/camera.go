@@ -82,7 +82,12 @@ func (c *camera) add(age time.Duration, counts *FrameCounts, alarmed bool, found
 		b := &c.Bands[f]
 		b.add(age, counts.Passed[f])
 		b.add(age, counts.Rejected[f])
+		b.review(age)
+		learning, lesson := !b.ready(), b.Lesson
 		b.learn(age, alarmed, b.anchored)
+		if learning && b.ready() && Feature(f) != Headroom {
+			b.First = lesson
+		}
 	}
 }
 

@@ -70,10 +70,20 @@ type Part struct {
 
 // Counter is a node's side of one track's watch. The zero value is ready.
 type Counter struct {
-	Limits Limits
-	counts Counts
-	recent map[string][]sighting
+	Limits  Limits
+	counts  Counts
+	recent  map[string][]sighting
+	alarmed bool
 }
+
+// Follow takes what the agents have said.
+func (c *Counter) Follow(g Guidance) {
+	c.Limits = g.Limits
+	c.alarmed = slices.ContainsFunc(g.Alarms, func(a Alarm) bool { return a.Sign.OfFrames() })
+}
+
+// Alarmed reports whether an alarm on the track's frames stands. Any pass may then hide a defect, and is to be marked.
+func (c *Counter) Alarmed() bool { return c.alarmed }
 
 // recentFrames is how many different frames of an input are remembered. Several cameras may share a node.
 const recentFrames = 16

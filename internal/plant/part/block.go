@@ -69,8 +69,9 @@ const (
 	flagSkipped
 	flagBaselineLate
 	flagBaselineFailed
-	flagWeight // the weight ends the record
+	flagWeight // a number ends the record, which earlier releases wrote and nothing reads
 	flagUntrusted
+	flagOverCap
 )
 
 // setting is what seldom changes from one record to the next.
@@ -93,7 +94,7 @@ func (r *Record) flags() uint64 {
 		flag(flagCandidateGave, r.Candidate == VerdictSide) | flag(flagCandidateOther, r.Candidate == OtherSide) |
 		flag(flagLate, r.Late) | flag(flagBaselineLate, r.BaselineLate) |
 		flag(flagFailed, r.Failed) | flag(flagBaselineFailed, r.BaselineFailed) |
-		flag(flagReinspect, r.Reinspect) | flag(flagWeight, r.Weight != 0) | flag(flagUntrusted, r.Untrusted)
+		flag(flagReinspect, r.Reinspect) | flag(flagOverCap, r.OverCap) | flag(flagUntrusted, r.Untrusted)
 }
 
 // EncodeBlock returns the form in which records are stored and shipped. Times are differences and ids omit the start
@@ -125,9 +126,6 @@ func EncodeBlock(h Header, records []Record) []byte {
 		buf = appendText(appendNumbers(buf, uint64(shared)), next[shared:])
 		if r.Scored {
 			buf = binary.LittleEndian.AppendUint32(buf, math.Float32bits(r.Score))
-		}
-		if r.Weight != 0 {
-			buf = appendNumbers(buf, uint64(r.Weight))
 		}
 		last, id, at = c, next, r.Time.UnixMilli()
 	}
@@ -308,7 +306,7 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 			record.Score = r.score()
 		}
 		if flags&flagWeight != 0 {
-			record.Weight = uint32(r.number())
+			r.number()
 		}
 	}
 	if len(r.rest()) > 0 {
@@ -337,6 +335,7 @@ func (c *setting) fill(r *Record, flags uint64, unixMilli int64) {
 	r.Late, r.Failed, r.Reinspect = flags&flagLate != 0, flags&flagFailed != 0, flags&flagReinspect != 0
 	r.BaselineLate, r.BaselineFailed = flags&flagBaselineLate != 0, flags&flagBaselineFailed != 0
 	r.Scored, r.Skipped, r.Untrusted = flags&flagUnscored == 0, flags&flagSkipped != 0, flags&flagUntrusted != 0
+	r.OverCap = flags&flagOverCap != 0
 	if flags&flagOther != 0 {
 		r.Other = c.other
 	}

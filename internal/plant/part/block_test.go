@@ -22,7 +22,7 @@ func TestBlockKeepsEveryField(t *testing.T) {
 			Epoch: plan.Epoch(rapid.Uint64().Draw(t, "epoch")), Version: version.Draw(t, "version"), Other: version.Draw(t, "other"),
 			Candidate: Side(rapid.IntRange(0, 2).Draw(t, "side")), Rollout: plan.Epoch(rapid.IntRange(0, 1).Draw(t, "rollout")),
 			Wave: rapid.IntRange(0, 1).Draw(t, "wave"), Reject: flag(), OtherReject: flag(), Late: flag(), Failed: flag(), Reinspect: flag(), Untrusted: flag(),
-			Scored: flag(), Skipped: flag(), BaselineLate: flag(), BaselineFailed: flag(), Weight: rapid.Uint32().Draw(t, "weight"),
+			Scored: flag(), Skipped: flag(), BaselineLate: flag(), BaselineFailed: flag(), OverCap: flag(),
 		}
 		if r.Scored {
 			r.Score = rapid.Float32().Draw(t, "score")

@@ -63,12 +63,11 @@ type Record struct {
 	BaselineFailed bool
 	// Reinspect is the flag that the verdict carried.
 	Reinspect bool
-	// Untrusted says that the opinions may not be the versions' own, as after a change of the node's runner. The part
-	// is traced like any other, and is no evidence for or against a version.
+	// Untrusted says that the opinions say nothing of the versions, as after a change of the node's runner or on a
+	// blank frame. The part is traced like any other, and is no evidence for or against a version.
 	Untrusted bool
-	// Weight is set on a disagreement while they are too many to mark them all. Each was then marked Reinspect with a
-	// chance of 1 in Weight, so a marked one stands for that many. Zero means that no sample was drawn.
-	Weight uint32
+	// OverCap says that Other rejected this pass, and that the cap left it unmarked in favour of parts with higher scores.
+	OverCap bool
 }
 
 // CandidateVersion returns the version on trial, or "".

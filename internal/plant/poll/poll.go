@@ -86,6 +86,8 @@ type Poll struct {
 	Revocations *Revocations `json:"revocations,omitempty"`
 	// OtherAgent is what the plant's other agent has last said of its download. It is no part of the statement.
 	OtherAgent *AgentDownload `json:"other_agent,omitempty"`
+	// MayCap repeats that of this agent's last answer, so that the agent answers at once when it takes one back.
+	MayCap []Comparison `json:"may_cap,omitempty"`
 	// Vitals is no part of the statement, since a change in it can wait for the next poll.
 	Vitals health.Vitals `json:"vitals,omitzero"`
 }
@@ -164,8 +166,17 @@ type Answer struct {
 	// References is what the line's references ask of its nodes under the default model name, and NamedReferences under others.
 	References      Scoring                     `json:"references,omitzero"`
 	NamedReferences map[fleet.ModelName]Scoring `json:"named_references,omitempty"`
+	// MayCap lists the comparisons in which the line's own labels have ruled out a loss, so that its nodes may cap their marks.
+	MayCap []Comparison `json:"may_cap,omitempty"`
 	// Feeders gives, for each large model that the node lacks, the addresses of the nodes to get it from, best first.
 	Feeders map[plan.Version][]string `json:"feeders,omitempty"`
+}
+
+// Comparison is a promoted release with the version that gives the second opinions on it.
+type Comparison struct {
+	Version  plan.Version `json:"version"`
+	Since    plan.Epoch   `json:"since"`
+	Baseline plan.Version `json:"baseline"`
 }
 
 // Scorings returns what the line's references ask under each name.

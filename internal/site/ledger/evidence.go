@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
 )
 
@@ -51,6 +52,8 @@ type modelEvidence struct {
 	told, totalled, judged look
 	tallies                []health.Tally
 	lifts                  []plan.Hold
+	// mayCap is from the same look as lifts.
+	mayCap map[fleet.LineID][]poll.Comparison
 }
 
 // look is what a watch's answer depends on, beside its counts.
@@ -157,9 +160,14 @@ func (e *evidence) decisions(m *fence.Memory, now time.Time) (due []decision) {
 }
 
 func (e *modelEvidence) decisions(m *fence.Memory, all []*gate.Release, now time.Time) (due []decision) {
-	e.lifts = nil
+	e.lifts, e.mayCap = nil, map[fleet.LineID][]poll.Comparison{}
 	for _, r := range all {
 		v := e.Judge(r, now)
+		for _, line := range r.Lines {
+			if slices.Contains(v.MayCap, line.ID) {
+				e.mayCap[line.ID] = append(e.mayCap[line.ID], poll.Comparison{Version: r.Version, Since: r.Since, Baseline: line.Baseline})
+			}
+		}
 		if c := v.Withdraw; c != nil {
 			// It names its line and class as a hold does.
 			l, proof := holdOf(m.Plan, r, c), c.Proof
@@ -175,6 +183,19 @@ func (e *modelEvidence) decisions(m *fence.Memory, all []*gate.Release, now time
 		e.lifts = append(e.lifts, slices.DeleteFunc(v.Lifts, func(h plan.Hold) bool { return !m.Plan.MayClear(r.Since, h) })...)
 	}
 	return due
+}
+
+// mayCap returns the comparisons in which each line could cap its marks at the last look.
+func (e *evidence) mayCap() map[fleet.LineID][]poll.Comparison {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	all := map[fleet.LineID][]poll.Comparison{}
+	for _, model := range slices.Sorted(maps.Keys(e.models)) {
+		for line, comparisons := range e.models[model].mayCap {
+			all[line] = append(all[line], comparisons...)
+		}
+	}
+	return all
 }
 
 // holdOf returns the decision that holds a release on a charge. A class that the plan lacks is a lab's free text, and stays in the plant.

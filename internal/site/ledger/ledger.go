@@ -29,6 +29,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
@@ -67,6 +68,8 @@ type Options struct {
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Decide takes a local decision. It may block, and may be given the same decision again after a restart.
 	Decide func(l plan.Local, evidence string)
+	// MayCap, if set, is told after each look at the labels in which comparisons each line may cap its marks.
+	MayCap func(map[fleet.LineID][]poll.Comparison)
 	// Labelled, if set, is told what a part's labels say whenever that changes, and again when they are replayed. It must not wait.
 	Labelled func(fleet.LineID, part.Finding)
 	// References, if set, is asked about a correction or a second look that fits no record.

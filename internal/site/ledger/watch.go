@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
 )
 
 // isOver reports whether the plan has left a trial's release behind on every line.
@@ -84,11 +85,16 @@ func (l *Ledger) check() {
 		return
 	}
 	m := l.memory(p)
+	var mayCap map[fleet.LineID][]poll.Comparison
 	l.counting.Lock()
-	defer l.counting.Unlock()
 	if !l.freshness.isBehind() {
 		for _, d := range l.evidence.decisions(m, l.Now()) {
 			l.alarms.raise(d)
 		}
+		mayCap = l.evidence.mayCap()
+	}
+	l.counting.Unlock()
+	if l.MayCap != nil {
+		l.MayCap(mayCap)
 	}
 }

@@ -95,6 +95,7 @@ type Agent struct {
 	link         link
 	offer        offer
 	stock        stock
+	caps         caps
 	// news counts the events that may make a held poll due, and urgent those that HQ should hear of at once.
 	news, urgent uint64
 	// told is the last thing said to the other agent.

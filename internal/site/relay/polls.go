@@ -129,6 +129,8 @@ func (a *Agent) Answer(now time.Duration, h WaitingPoll) (answer poll.Answer, du
 		answer.Starts, answer.Withheld = a.link.last.Lease(p.Report.ID.Line()), a.link.last.Withheld
 	}
 	news := answer.Plan != nil || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
+	answer.MayCap = a.caps.of(now, p.Report.ID.Line())
+	news = news || slices.ContainsFunc(p.MayCap, func(c poll.Comparison) bool { return !slices.Contains(answer.MayCap, c) })
 	news = news || slices.ContainsFunc(p.Wants, a.onDisk)
 	switch {
 	case news:

@@ -22,13 +22,15 @@ type judgement struct {
 	shadow, late, failed, baselineLate bool
 	// untrusted says that some view's opinions may not be the versions' own. The defect may have shown only there.
 	untrusted bool
+	// overCap says that the cap left every view unmarked that the baseline rejected.
+	overCap bool
 }
 
 func judgementOf(r *part.Record) judgement {
 	j := judgement{
 		Trial: gate.Trial{New: r.CandidateVersion(), Old: r.Version, Rollout: r.Rollout},
 		epoch: r.Epoch, wave: r.Wave, shadow: r.Candidate == part.OtherSide,
-		late: r.Late, failed: r.Failed, baselineLate: r.BaselineLate || r.BaselineFailed, untrusted: r.Untrusted,
+		late: r.Late, failed: r.Failed, baselineLate: r.BaselineLate || r.BaselineFailed, untrusted: r.Untrusted, overCap: r.OverCap,
 	}
 	var verdict, second gate.Opinion
 	if r.Version != "" {
@@ -49,7 +51,7 @@ func judgementOf(r *part.Record) judgement {
 }
 
 func (j judgement) encode(buf []byte) []byte {
-	bits := flags(j.shadow, j.late, j.failed, j.baselineLate, j.untrusted)<<4 | uint64(j.candidate)<<2 | uint64(j.baseline)
+	bits := flags(j.shadow, j.late, j.failed, j.baselineLate, j.untrusted, j.overCap)<<4 | uint64(j.candidate)<<2 | uint64(j.baseline)
 	buf = appendNumbers(buf, int64(bits), int64(j.epoch), int64(j.Rollout), int64(j.wave))
 	return appendText(appendText(buf, string(j.New)), string(j.Old))
 }
@@ -58,7 +60,7 @@ func (r *reader) judgement() (j judgement) {
 	bits := r.number()
 	j.baseline, j.candidate = gate.Opinion(bits&3), gate.Opinion(bits>>2&3)
 	j.shadow, j.late, j.failed, j.baselineLate = bits&16 != 0, bits&32 != 0, bits&64 != 0, bits&128 != 0
-	j.untrusted = bits&256 != 0
+	j.untrusted, j.overCap = bits&256 != 0, bits&512 != 0
 	j.epoch, j.Rollout, j.wave = plan.Epoch(r.number()), plan.Epoch(r.number()), int(r.number())
 	j.New, j.Old = plan.Version(r.text()), plan.Version(r.text())
 	return j
@@ -80,6 +82,7 @@ func (j judgement) with(view judgement, id string) judgement {
 			merged.candidate = gate.Reject
 		}
 		if other.baseline == gate.Reject {
+			merged.overCap = other.overCap && (merged.overCap || merged.baseline != gate.Reject)
 			merged.baseline = gate.Reject
 		}
 	}
@@ -126,7 +129,7 @@ func (p Part) Observation(line fleet.LineID) gate.Observation {
 	}
 	o := gate.Observation{
 		Line: line, Trial: p.Trial, Epoch: p.epoch, Wave: p.wave, At: time.UnixMilli(p.byPlant()), Steady: p.at, Shadow: p.shadow,
-		Candidate: p.candidate, Baseline: p.baseline, Late: p.late, Failed: p.failed, BaselineLate: p.baselineLate, Views: p.Views,
+		Candidate: p.candidate, Baseline: p.baseline, Late: p.late, Failed: p.failed, BaselineLate: p.baselineLate, OverCap: p.overCap, Views: p.Views,
 	}
 	earliest := p.judged // of all views, since two agents may get them in different orders
 	for i := range p.verdicts {

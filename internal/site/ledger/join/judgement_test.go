@@ -95,3 +95,24 @@ func TestAPartWithAnUntrustedViewIsNoEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartIsOverTheCapOnlyIfNoViewOfItWasMarked(t *testing.T) {
+	passed, marked := paired("A", start, false, false), paired("A", start, false, true)
+	unmarked := marked
+	unmarked.OverCap = true
+	for _, c := range []struct {
+		views []part.Record
+		want  bool
+	}{
+		{[]part.Record{passed, unmarked}, true}, {[]part.Record{unmarked, passed, unmarked}, true},
+		{[]part.Record{marked, unmarked}, false}, {[]part.Record{unmarked, passed, marked}, false}, {[]part.Record{passed, marked, unmarked}, false},
+	} {
+		merged := judgementOf(&c.views[0])
+		for _, view := range c.views[1:] {
+			merged = merged.with(judgementOf(&view), "A")
+		}
+		if stored := (&reader{buf: merged.encode(nil)}).judgement(); stored.overCap != c.want {
+			t.Errorf("the views %+v are stored as %+v", c.views, stored)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"kestrel/internal/gate"
+	"kestrel/internal/node/swap"
+)
+
+// mark decides whether a verdict asks for its part to be inspected, and notes that in the job's record. It needs n.mu.
+func (n *node) mark(j *job, given *opinion, duty swap.Duty) {
+	r := &j.record
+	blind, alarmed := n.blind(j, given), !j.trial && n.counter(j.model).Alarmed()
+	r.Reinspect = n.verdictInDoubt(j, given) || blind || alarmed && !given.Reject || !n.trusted(j, given, duty)
+	// What a version makes of a blank frame is no fault of its own. A poor frame is a fair test only if both versions get it.
+	r.Untrusted = j.duty.Newer != "" && (blind || (alarmed || j.doubtfulFrame) && j.second == nil)
+	for _, other := range j.opinions {
+		if other == given || other.slot.version != duty.Second || !other.ended() || other.err != nil && !other.failedOnContent() {
+			continue
+		}
+		// What a model fails on may be the very defect, as when a score overflows.
+		disagrees := gate.Reinspect(gate.OpinionOf(given.Reject), gate.OpinionOf(other.Reject || other.err != nil))
+		limit, score := duty.ReinspectCap, other.clarity()
+		switch duty.Marking {
+		case swap.MarkAll:
+			limit = 0
+		case swap.MarkByLot:
+			score = 0
+		case swap.MarkHighest:
+		}
+		r.Reinspect = n.stream(j.model).sampler.Part(limit, disagrees, score, rand.Float64()) || r.Reinspect
+		r.OverCap = disagrees && !r.Reinspect && duty.Marking == swap.MarkHighest
+	}
+}
+
+// clarity is higher for a clearer reject.
+func (o *opinion) clarity() float32 {
+	switch {
+	case o.err != nil:
+		return math.MaxFloat32
+	case o.Below:
+		return -o.Score
+	}
+	return o.Score
+}
