@@ -100,7 +100,7 @@ func atLeader[In, Out any](ctx context.Context, s *server, path string, local fu
 	if leadership.Leader == 0 || leadership.Leader == s.number {
 		return local(ctx, s.identity.Name, in)
 	}
-	return rpc.Call[Out](ctx, s.peers, s.replicas[leadership.Leader-1], path, in)
+	return callPeer[Out](ctx, s, leadership.Leader, path, in)
 }
 
 // whyClosed says what HQ waits for, or is empty if it is open or has no leader.

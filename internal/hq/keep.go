@@ -111,7 +111,7 @@ func judgeHoldings(replicas int, answers []peerAnswer[onDisk]) (needs api.ModelN
 		}
 		if a.err != nil {
 			silent++
-			troubles = append(troubles, fmt.Sprintf("%s does not answer", a.replica))
+			troubles = append(troubles, a.silence())
 		} else if a.value.Trouble != "" {
 			troubles = append(troubles, fmt.Sprintf("%s: %s", a.replica, a.value.Trouble))
 		}

@@ -3,7 +3,6 @@ package hq
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -32,14 +31,13 @@ func formatOf(s *rollout.State) int { return formatAt(rollout.HighestLevel(s)) }
 // newestFormat is the last that this build can read.
 var newestFormat = formatAt(build.Level)
 
-// replicaLevel is a replica's answer. Name is from its certificate, since two addresses may lead to one machine.
+// replicaLevel is a replica's answer.
 type replicaLevel struct {
-	Name  string `json:"name"`
-	Level int    `json:"level"`
+	Level int `json:"level"`
 }
 
 func (s *server) serveLevel(context.Context, pki.Name, struct{}) (replicaLevel, error) {
-	return replicaLevel{s.identity.Name.ID, build.Level}, nil
+	return replicaLevel{build.Level}, nil
 }
 
 // levels has what each replica has answered, or why it has not.
@@ -59,7 +57,7 @@ func (s *server) askLevels(ctx context.Context) levels {
 func (all levels) lowest() int {
 	level := build.Level
 	for _, a := range all {
-		if a.err != nil || a.value.Name != a.replica.ID {
+		if a.err != nil {
 			return 0
 		}
 		level = min(level, a.value.Level)
@@ -73,9 +71,7 @@ func (all levels) check(need rollout.Need) error {
 	for _, a := range all {
 		switch {
 		case a.err != nil && rpc.StatusOf(a.err) != http.StatusNotFound:
-			obstacles = append(obstacles, a.replica.ID+" does not answer")
-		case a.err == nil && a.value.Name != a.replica.ID:
-			obstacles = append(obstacles, fmt.Sprintf("the address of %s leads to %s", a.replica.ID, a.value.Name))
+			obstacles = append(obstacles, a.silence())
 		case a.value.Level < need.Level:
 			obstacles = append(obstacles, a.replica.ID+" runs an earlier release")
 		}

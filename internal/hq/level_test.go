@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/pki"
 	"kestrel/internal/platform/build"
 )
 
@@ -26,6 +27,8 @@ func TestALevelNeedsAnAnswerFromEachReplicasOwnCertificate(t *testing.T) {
 	c.stop(a)
 	refused(c.servers[a].identity.Name.ID + " does not answer")
 	c.fronts[a-1].pointAt(c.addrs[b-1])
-	c.await("the other replica to answer twice", func() bool { return c.servers[leader].askLevels(t.Context())[a-1].err == nil })
-	refused("leads to " + c.servers[b].identity.Name.ID)
+	c.await("the other replica to answer twice", func() bool {
+		return errors.Is(c.servers[leader].askLevels(t.Context())[a-1].err, pki.ErrStranger)
+	})
+	refused(c.servers[b].identity.Name.ID + " answers at the address of")
 }

@@ -125,7 +125,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	if leadership, changed := s.log.Leader(); in.Relay && leadership.Leader != 0 && leadership.Leader != s.number {
 		ctx, cancel := clock.Until(ctx, changed)
 		defer cancel()
-		return rpc.Call[health.Confirmation](ctx, s.peers, s.replicas[leadership.Leader-1], pathRelayed, relayedExchange{from.ID, in, certificateOf(ctx)})
+		return callPeer[health.Confirmation](ctx, s, leadership.Leader, pathRelayed, relayedExchange{from.ID, in, certificateOf(ctx)})
 	}
 	return s.exchangeOnce(ctx, from, in)
 }

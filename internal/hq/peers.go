@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"errors"
 
 	"kestrel/internal/pki"
 	"kestrel/internal/rpc"
@@ -14,6 +15,23 @@ type peerAnswer[T any] struct {
 	err     error
 }
 
+// silence says why the replica has given no answer.
+func (a peerAnswer[T]) silence() string {
+	if errors.Is(a.err, pki.ErrStranger) {
+		return a.err.Error()
+	}
+	return a.replica.ID + " does not answer"
+}
+
+// callPeer calls the replica with that number. It takes no other's answer, or one that two addresses lead to would count twice.
+func callPeer[Out any](ctx context.Context, s *server, number int, path string, in any) (Out, error) {
+	out, err := rpc.Call[Out](rpc.Expect(ctx, pki.ReplicaName(number)), s.peers, s.replicas[number-1], path, in)
+	if errors.Is(err, pki.ErrStranger) {
+		s.peers.CloseIdleConnections() // or that one would stay in use after the address is put right
+	}
+	return out, err
+}
+
 // askAll calls every replica, this one through local, and returns their answers once all are in or enough, which may be nil,
 // says so. This replica counts as silent like any other when ctx ends, for its disk may hang.
 func askAll[In, Out any](ctx context.Context, s *server, path string, local func(context.Context, pki.Name, In) (Out, error), in In,
@@ -21,7 +39,7 @@ func askAll[In, Out any](ctx context.Context, s *server, path string, local func
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	arriving := make(chan peerAnswer[Out], len(s.replicas))
-	for i, addr := range s.replicas {
+	for i := range s.replicas {
 		name := pki.ReplicaName(i + 1)
 		inTime := context.AfterFunc(ctx, func() { arriving <- peerAnswer[Out]{replica: name, err: ctx.Err()} })
 		go func() {
@@ -29,7 +47,7 @@ func askAll[In, Out any](ctx context.Context, s *server, path string, local func
 			if i+1 == s.number {
 				a.value, a.err = local(ctx, name, in)
 			} else {
-				a.value, a.err = rpc.Call[Out](ctx, s.peers, addr, path, in)
+				a.value, a.err = callPeer[Out](ctx, s, i+1, path, in)
 			}
 			if inTime() {
 				arriving <- a

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -196,20 +197,31 @@ func (c *Client) RevokeToken(ctx context.Context, name string, o api.Options) (a
 
 // Replicas asks each replica for its own view, in the order of the configuration. One that gives none has only Number and Trouble.
 func (c *Client) Replicas(ctx context.Context) []api.Replica {
-	views := make([]api.Replica, len(c.replicas))
+	views, senders := make([]api.Replica, len(c.replicas)), make([]pki.Name, len(c.replicas))
 	var askers sync.WaitGroup
 	for i := range views {
 		askers.Go(func() {
 			ctx, cancel := rpc.WithPatience(ctx, api.MaxWatch)
 			defer cancel()
-			view, err := decode[api.Replica](c.send(ctx, i, "", request{method: http.MethodGet, path: pathReplica}))
+			answer := c.send(ctx, i, "", request{method: http.MethodGet, path: pathReplica})
+			view, err := decode[api.Replica](answer)
 			if err != nil {
 				view = api.Replica{Number: i + 1, Trouble: err.Error()}
 			}
-			views[i] = view
+			views[i], senders[i] = view, answer.sender
 		})
 	}
 	askers.Wait()
+	// A replica that two addresses lead to must not pass for two. It keeps the place of its own number, or else its first.
+	for i, view := range views {
+		own := slices.IndexFunc(senders, func(sender pki.Name) bool { return sender == senders[i] })
+		if n := view.Number; n >= 1 && n <= len(senders) && senders[n-1] == senders[i] {
+			own = n - 1
+		}
+		if senders[i].ID != "" && own != i {
+			views[i] = api.Replica{Number: i + 1, Trouble: fmt.Sprintf("%s leads to %s: correct that address", c.replicas[i], senders[i].ID)}
+		}
+	}
 	return views
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -51,6 +52,7 @@ type request struct {
 // attempt is what came of sending a request to one replica.
 type attempt struct {
 	replica int
+	sender  pki.Name
 	header  http.Header
 	body    []byte
 	err     error
@@ -139,7 +141,7 @@ func (c *Client) send(ctx context.Context, replica int, id string, req request) 
 	resp, err := c.do(traced, c.calls, replica, req.method, req.path, id, bytes.NewReader(req.body))
 	if err == nil {
 		defer resp.Body.Close()
-		a.header = resp.Header
+		a.sender, a.header = rpc.Sender(resp), resp.Header
 		if resp.StatusCode == http.StatusOK {
 			a.body, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
 		} else {

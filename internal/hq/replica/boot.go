@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel/internal/pki"
 	"kestrel/internal/rpc"
 )
 
@@ -91,6 +92,8 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (
 			defer mu.Unlock()
 			if refusal, ok := errors.AsType[*rpc.Error](err); ok {
 				refusals = append(refusals, fmt.Sprintf("%s answers: %s.", r.addrs[peer-1], refusal))
+			} else if errors.Is(err, pki.ErrStranger) {
+				refusals = append(refusals, fmt.Sprintf("%s is %v; correct that address, and give every replica the same list.", r.addrs[peer-1], err))
 			} else if err == nil {
 				reports = append(reports, answer)
 			}

@@ -191,7 +191,7 @@ func (r *Replica) post(ctx context.Context, peer int, path string, header http.H
 	} else {
 		body = progress{body, feed}
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+r.addrs[peer-1]+path, body)
+	req, err := http.NewRequestWithContext(rpc.Expect(ctx, pki.ReplicaName(peer)), http.MethodPost, "https://"+r.addrs[peer-1]+path, body)
 	if err != nil {
 		return err
 	}
@@ -199,6 +199,9 @@ func (r *Replica) post(ctx context.Context, peer int, path string, header http.H
 		req.Header = header
 	}
 	resp, err := rpc.Send(r.client, req)
+	if errors.Is(err, pki.ErrStranger) {
+		r.client.CloseIdleConnections() // or that one would stay in use after the address is put right
+	}
 	if err != nil {
 		return err
 	}

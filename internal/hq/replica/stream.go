@@ -42,12 +42,17 @@ const (
 	helloHeader = "Kestrel-Replica"
 	pingEvery   = silenceLimit / 8
 	redialPause = 100 * time.Millisecond
-	linkQueue   = 1024
+	// strangerPause replaces that while the address leads to another replica. One of release 5 suspects its leader whenever
+	// a stream from that ends.
+	strangerPause = 5 * time.Second
+	linkQueue     = 1024
 )
 
 // hello opens a stream.
 type hello struct {
-	Sender     report
+	Sender report
+	// To is the replica that the stream is meant for. Release 5 names none.
+	To         int `json:",omitempty"`
 	Lane       lane
 	Generation uint64 `json:",omitempty"`
 	Set        Set
@@ -81,13 +86,17 @@ func offer[T any](ch chan<- T, v T) {
 
 func (l *link) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		kicked := l.connect(ctx)
+		kicked, failure := l.connect(ctx)
 		l.up.Store(false)
+		pause := redialPause
+		if errors.Is(failure, pki.ErrStranger) {
+			pause = strangerPause
+		}
 		if !kicked {
 			select {
 			case <-ctx.Done():
 			case <-l.kick:
-			case <-time.After(redialPause):
+			case <-time.After(pause):
 			}
 		}
 		for len(l.queue) > 0 {
@@ -97,32 +106,32 @@ func (l *link) run(ctx context.Context) {
 }
 
 // connect keeps one stream until it fails or redial is called.
-func (l *link) connect(ctx context.Context) (kicked bool) {
+func (l *link) connect(ctx context.Context) (kicked bool, failure error) {
 	set := l.r.Set()
 	l.r.mu.Lock()
-	greeting, _ := json.Marshal(hello{l.r.report(), l.lane, l.r.generation, set}) // numbers always marshal
+	greeting, _ := json.Marshal(hello{l.r.report(), l.peer, l.lane, l.r.generation, set}) // numbers always marshal
 	l.r.mu.Unlock()
 	var halves sync.WaitGroup
-	defer halves.Wait()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	body, pipe := io.Pipe()
 	halves.Go(func() {
 		defer cancel()
-		err := l.r.post(ctx, l.peer, streamPath, http.Header{helloHeader: {string(greeting)}}, body, silenceLimit, func(echo io.Reader) error {
+		failure = l.r.post(ctx, l.peer, streamPath, http.Header{helloHeader: {string(greeting)}}, body, silenceLimit, func(echo io.Reader) error {
 			l.up.Store(true)
 			_, err := io.Copy(io.Discard, echo)
 			return err
 		})
-		slog.Debug("a stream to a replica ended", "replica", l.peer, "error", err)
+		slog.Debug("a stream to a replica ended", "replica", l.peer, "error", failure)
 	})
 	halves.Go(func() { _ = pipe.CloseWithError(l.pump(ctx, bufio.NewWriter(pipe))) })
 	select {
 	case <-ctx.Done():
-		return false
 	case <-l.kick:
-		return true
+		kicked = true
 	}
+	cancel()
+	halves.Wait()
+	return kicked, failure
 }
 
 func (l *link) pump(ctx context.Context, w *bufio.Writer) error {
@@ -152,6 +161,9 @@ func (r *Replica) serveStream(w http.ResponseWriter, req *http.Request) {
 	w.Header().Set("Connection", "close")
 	var h hello
 	err := errors.Join(control.EnableFullDuplex(), json.Unmarshal([]byte(req.Header.Get(helloHeader)), &h))
+	if err == nil && h.To != 0 && h.To != r.self {
+		err = fmt.Errorf("this is %s, and not %s", names(r.self), names(h.To))
+	}
 	if err == nil && r.admit != nil {
 		err = r.admit(h.Set)
 	}
