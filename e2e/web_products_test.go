@@ -65,12 +65,13 @@ func TestPagesNameEveryProductHoldAndAlarmOfAPlantAlsoOnceItIsCutOff(t *testing.
 	r.inPlant("p01", 0, "labels", r.file("labels.csv", "part,line,model,result\nRED,l01,gear,NOK\n"))
 	r.inPlant("p01", 1, "challenge", "l01", "--model", "shaft", "--bad", "RED")
 	r.await(r.alarmsAtHQ(health.ChallengeFailed))
+	defer shaft.run()()
 
 	room := b.signIn(r.webLink())
 	b.sees("#plant-p01", "Inspection may be failing on p01/l01", "v2 held")
 	b.look("tile-under-a-hold")
 	b.reloadsUntil(room+"/plants/p01", "#holds", "v2", "Lift")
-	b.sees("#lines .tracks", "inspect in use on v1", "shaft in use on shaft-1")
+	b.sees("#lines .tracks", "inspect in use on v1", "shaft under an alarm, in use on shaft-1")
 	b.look("products-at-hq")
 	b.reloadsUntil(room+"/models", "#model-hub-1", "of hub")
 	b.reloadsUntil(room+"/start", "#choose", "hub-1 of hub")
@@ -86,7 +87,7 @@ func TestPagesNameEveryProductHoldAndAlarmOfAPlantAlsoOnceItIsCutOff(t *testing.
 	b.sees("#lines .node", "n1 was", "shaft-1 (rolled back)", "v1")
 
 	plant := b.signIn(r.webLink("--config", r.PlantConfig("p01")))
-	b.sees("#lines .tracks", "shaft in use on shaft-1")
+	b.sees("#lines .tracks", "shaft under an alarm, in use on shaft-1")
 	b.reloadsUntil(plant+"/references", "#add [name=line]", "l01@hub", "l01@gear")
 	b.reloadsUntil(plant+"/part?id=RED", "#labels", "for gear ·", "no verdict of that model")
 	b.reloadsUntil(plant+"/watch/p01/l01?model=shaft", "#accept", "until a challenge passes", "a minute and 200 parts")

@@ -177,6 +177,7 @@ func (l *Line) Add(to *api.Account, scope fleet.Scope) {
 			continue
 		}
 		status := n.Status()
+		status.Impairments = n.impairments()
 		if l.Parks && before != nil && n.servesAlike(before) {
 			status.Models = to.Nodes[len(to.Nodes)-1].Models
 		} else if l.Parks {
@@ -200,6 +201,18 @@ func (l *Line) impairments() (all []api.Warning) {
 					reason := Under(t.Model, fmt.Sprintf("at %s, %s", n.ID, kind.Words()))
 					all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(l.ID), Reason: reason}, Kind: string(kind)})
 				}
+			}
+		}
+	}
+	return all
+}
+
+// impairments returns those that the node is known to have under any model name.
+func (n *Node) impairments() (all []health.Impairment) {
+	for t := range n.all().EachTrack {
+		for _, kind := range t.Impairments {
+			if kind.Known() && n.Known() && !slices.Contains(all, kind) {
+				all = append(all, kind)
 			}
 		}
 	}

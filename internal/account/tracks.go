@@ -172,6 +172,7 @@ func (l *Line) NoSlot() bool {
 func (l *Line) trackStatus() api.TrackStatus {
 	line := l.Status()
 	view := api.TrackStatus{Model: l.Model, State: line.State, Intended: line.Intended, Versions: line.Versions, InUse: l.InUse(), NoSlot: l.NoSlot()}
+	view.NoParts = !l.some(func(t health.Track) bool { return t.Parts == health.PartsJudged })
 	for i := range l.Nodes {
 		if n := &l.Nodes[i]; n.Known() && n.Report.Serving != "" {
 			view.Serving++

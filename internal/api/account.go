@@ -58,6 +58,8 @@ type NodeStatus struct {
 	Maintenance bool         `json:"maintenance,omitempty"`
 	// Cause is the code behind Reason, if there is one.
 	Cause health.Cause `json:"cause,omitempty"`
+	// Impairments says what is wrong with many of its verdicts, whatever its state.
+	Impairments []health.Impairment `json:"impairments,omitempty"`
 	// Awaited marks an unknown node that is not overdue: the leader or agent has only just begun to listen.
 	Awaited bool `json:"awaited,omitempty"`
 	// NotBuilt marks an unknown node that has never enrolled.
@@ -93,6 +95,8 @@ type TrackStatus struct {
 	// Serving counts the nodes that have it loaded, and InUse says that any of them has lately had a part for it.
 	Serving int  `json:"nodes_serving"`
 	InUse   bool `json:"in_use"`
+	// NoParts says that no node has judged a part for it in the last seconds, as after a change of product.
+	NoParts bool `json:"no_parts,omitempty"`
 	// NoSlot says that no node gives a second opinion, for want of a slot.
 	NoSlot bool `json:"no_slot,omitempty"`
 }

@@ -76,6 +76,8 @@ type RollbackPreview struct {
 	// Both would stay on the version until the line gets another node or a good version, or may stop.
 	Refused       []Obstacle    `json:"refused_lines,omitempty"`
 	NoGoodVersion []fleet.Scope `json:"held_lines,omitempty"`
+	// Uninspected names those of NoGoodVersion on which no node is known to have the version loaded. None may load it afterwards.
+	Uninspected []fleet.Scope `json:"uninspected_lines,omitempty"`
 	// Unfit names the lines on which each good version that would be left has failed, has been passed over, or is for a former product.
 	Unfit []Obstacle `json:"unfit_lines,omitempty"`
 	// LastFallback names the lines that would keep their version, and lose the only other good one.

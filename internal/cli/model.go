@@ -185,6 +185,14 @@ func (a *app) modelListCommand() *cobra.Command {
 	}
 }
 
+func heldOn(m api.Model) string {
+	var on []fleet.Scope
+	for _, held := range m.Held {
+		on = append(on, held.Scope)
+	}
+	return prose.Some(on)
+}
+
 func modelState(m api.Model) span {
 	switch {
 	case m.Withdrawn && m.Deleted:
@@ -195,6 +203,10 @@ func modelState(m api.Model) span {
 		return faint.of("deleted")
 	case m.Rollout.Active():
 		return active.of("candidate (%s)", m.Rollout)
+	case len(m.Held) > 0 && m.GoodOn > 0:
+		return wary.of("good on %s, but held on %s", prose.Count(m.GoodOn, "line"), heldOn(m))
+	case len(m.Held) > 0:
+		return wary.of("held on %s", heldOn(m))
 	case m.GoodOn > 0:
 		return well.of("good on %s", prose.Count(m.GoodOn, "line"))
 	case m.Proven:

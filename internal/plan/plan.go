@@ -27,6 +27,8 @@ type Plan struct {
 	Settings fleet.Settings `json:"settings"`
 	Site     fleet.Site     `json:"site"`
 	Lines    []Line         `json:"lines"`
+	// Level is the fleet's build.Level. A machine may store nothing that needs a higher one.
+	Level int `json:"level,omitempty"`
 	// Mark and Run complete its Point. Runs has the other runs whose plans it may replace.
 	Mark PackedMark `json:"history,omitempty"`
 	Run  RunID      `json:"run,omitempty"`

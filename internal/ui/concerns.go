@@ -20,6 +20,8 @@ type Concern struct {
 	Others int
 	State  health.State
 	words.Note
+	// Alarm is set if it is the alarm of a line's watch.
+	Alarm *api.LineAlarm
 }
 
 // Obstacles returns a concern for each obstacle.
@@ -33,7 +35,11 @@ func Obstacles(tone words.Tone, list []api.Obstacle) []Concern {
 
 // Alarms returns a concern for each line that gives no verdicts or may be blind, and each name that two machines share.
 func Alarms(a api.Account) []Concern {
-	return Obstacles(words.Alarm, slices.Concat(a.Stopped, words.LineAlarms(a), a.Cloned))
+	watched := Obstacles(words.Alarm, words.LineAlarms(a))
+	for i := range watched {
+		watched[i].Alarm = &a.Alarms[i]
+	}
+	return slices.Concat(Obstacles(words.Alarm, a.Stopped), watched, Obstacles(words.Alarm, a.Cloned))
 }
 
 // Troubles returns a concern for each group of nodes that is not current, and that no alarm speaks for.
@@ -49,7 +55,7 @@ func Troubles(nodes []api.NodeStatus, a api.Account) []Concern {
 		if t.State != health.Unknown {
 			note.Text += " · " + Heard(t.Silent)
 		}
-		concerns = append(concerns, Concern{fleet.Scope(t.Nodes[0]), len(t.Nodes) - 1, t.State, note})
+		concerns = append(concerns, Concern{Scope: fleet.Scope(t.Nodes[0]), Others: len(t.Nodes) - 1, State: t.State, Note: note})
 	}
 	return concerns
 }

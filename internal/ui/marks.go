@@ -88,6 +88,7 @@ func (p *Palette) Legend(nodes []api.NodeStatus) (legend []Key) {
 	type look struct{ name, meaning string }
 	places := map[look]int{}
 	for _, n := range nodes {
+		n.Version = p.drawnVersion(n)
 		marks, state := p.look(n)
 		l := look{name: state}
 		if n.State != health.Unknown && n.Version != "" {
@@ -109,8 +110,25 @@ func (p *Palette) Legend(nodes []api.NodeStatus) (legend []Key) {
 	return legend
 }
 
+// drawnVersion returns the one of a node's versions that its mark stands for: one that is rolled back, or else a candidate.
+func (p *Palette) drawnVersion(n api.NodeStatus) plan.Version {
+	for _, meaning := range [...]string{rolledBack, onTrial} {
+		var first plan.Version
+		for v := range n.EachVersion {
+			if p.looks[v].Meaning == meaning && (first == "" || v < first) {
+				first = v
+			}
+		}
+		if first != "" {
+			return first
+		}
+	}
+	return n.Version
+}
+
 // look returns a node's marks, the lowest first, and unless they are simply its version's, what they mean.
 func (p *Palette) look(n api.NodeStatus) (_ []Mark, meaning string) {
+	n.Version = p.drawnVersion(n)
 	version, second := p.looks[n.Version], p.looks[n.Second]
 	if n.Models != nil {
 		version, second = version.ofKind(), second.ofKind()
@@ -142,7 +160,14 @@ type Line struct {
 	Name  string
 	Nodes []Node
 	// Tracks has the model names that are not parked, if the line has several.
-	Tracks []api.TrackStatus
+	Tracks []Track
+	Alarms []api.LineAlarm
+}
+
+// Track is one of a line's model names, with what it is doing.
+type Track struct {
+	api.TrackStatus
+	Note words.Note
 }
 
 // Node is a node with its marks.
@@ -159,15 +184,25 @@ type Node struct {
 func lineOf(id fleet.NodeID) string { return string(id.Line()) }
 
 // Lines groups a plant's nodes by line.
-func (p *Palette) Lines(nodes []api.NodeStatus, rows []api.LineStatus) []Line {
-	tracks := map[string][]api.TrackStatus{}
-	for _, row := range rows {
-		tracks[string(row.ID)] = row.Tracks
+func (p *Palette) Lines(a api.Account) []Line {
+	tracks, alarms := map[string][]Track{}, map[string][]api.LineAlarm{}
+	for _, alarm := range a.Alarms {
+		alarms[string(alarm.Scope)] = append(alarms[string(alarm.Scope)], alarm)
 	}
-	ids, groups := words.GroupNodes(nodes, lineOf)
+	for _, row := range a.Lines {
+		id := string(row.ID)
+		for _, t := range row.Tracks {
+			note := words.Track(t)
+			if slices.ContainsFunc(alarms[id], func(alarm api.LineAlarm) bool { return alarm.Model == t.Model }) {
+				note = words.Alarm.Of("under an alarm, %s", note.Text)
+			}
+			tracks[id] = append(tracks[id], Track{t, note})
+		}
+	}
+	ids, groups := words.GroupNodes(a.Nodes, lineOf)
 	lines := make([]Line, len(ids))
 	for i, id := range ids {
-		lines[i] = Line{ID: fleet.Scope(id), Name: path.Base(id), Tracks: tracks[id]}
+		lines[i] = Line{ID: fleet.Scope(id), Name: path.Base(id), Tracks: tracks[id], Alarms: alarms[id]}
 		for _, n := range groups[id] {
 			marks, _ := p.look(n)
 			lines[i].Nodes = append(lines[i].Nodes, Node{n, path.Base(string(n.ID)), marks, n.State != health.Current && !words.Resting(n), p.serves(n)})

@@ -420,6 +420,7 @@ func (c Lift) decide(d *draft) error {
 		}
 		d.detail("%s stays held on %s: name each to lift its own hold", c.Version, prose.Some(left))
 	}
+	d.sayWaveStillHeld(c.Version, c.Scope)
 	return nil
 }
 

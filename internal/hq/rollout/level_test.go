@@ -23,8 +23,8 @@ func TestOnlyTheFirstCommandOfALevelRaisesTheFleetAndNeedsTheReplicas(t *testing
 		t.Fatalf("the change is %+v, with error %v", change, err)
 	}
 	raised := commit(t, s, storeAtLevel{1})
-	if p := raised.Plan("p1"); raised.Level != 1 || p.Epoch <= s.Epoch {
-		t.Errorf("the fleet is at level %d, and its plan at epoch %d, after %d", raised.Level, p.Epoch, s.Epoch)
+	if p := raised.Plan("p1"); raised.Level != 1 || p.Level != 1 || p.Epoch <= s.Epoch {
+		t.Errorf("the fleet is at level %d, and its plan at level %d and epoch %d, after %d", raised.Level, p.Level, p.Epoch, s.Epoch)
 	}
 	if again, _, _ := raised.Decide(request(storeAtLevel{1})); again.Needs != (Need{}) || again.Epoch != raised.Epoch {
 		t.Errorf("a second command is %+v", again)

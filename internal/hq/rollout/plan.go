@@ -26,7 +26,7 @@ func (s *State) planWith(id fleet.PlantID, tokens, atHQ trust.PlantTokens) *plan
 		return nil
 	}
 	p := &plan.Plan{
-		Format: plan.Format, Cluster: s.Cluster, Plant: id, Epoch: s.Epoch,
+		Format: plan.Format, Cluster: s.Cluster, Plant: id, Epoch: s.Epoch, Level: s.Level,
 		Settings: s.Fleet.Settings, Site: plant.Site,
 		Lines:    make([]plan.Line, len(plant.Lines)),
 		Models:   map[plan.Version]plan.Model{},

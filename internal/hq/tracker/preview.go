@@ -58,6 +58,9 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 			f.addLink(p.ID, t.plant(p.ID).rate)
 		}
 	}
+	for _, held := range rollout.AlarmsOn(s, r.Version) {
+		f.warn("%s is still held on %s, and gives no verdicts there until labels or 'kestrel rollout lift' end that: %s", r.Version, held.Scope, held.Reason)
+	}
 	t.warnOfSlowLines(&f)
 	for _, note := range s.TuningNotes(r) {
 		f.warn("%s", note)

@@ -209,6 +209,9 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 	r := s.Rollouts[v]
 	e := api.Explanation{RolloutStatus: view, Gate: criteriaOf(r)}
 	e.Decisions = slices.DeleteFunc(s.Entries(v, 0, mostDecisions), func(entry *api.Entry) bool { return entry.Epoch < r.Since })
+	if r.Phase.Active() && r.Wave() == 0 {
+		e.Soak = seconds(r.Spec.Soak(1))
+	}
 	if !r.Phase.Active() || r.Wave() == 0 {
 		for _, entry := range e.Decisions {
 			if entry.Version == v { // another version's rollback can have cancelled this one

@@ -329,6 +329,6 @@ func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	list := concerns(own, nodes)
 	return ui.Page{Template: "plant", Title: "Plant " + id, Section: "Fleet", Every: usual, Data: plantPage{
 		PlantStatus: o.Plants[i], Headline: ui.Qualify(ui.Headline(own.Account, o.palette), list),
-		Legend: o.palette.Legend(nodes), Lines: o.palette.Lines(nodes, own.Lines), Concerns: ui.Fold(list), Holds: own.Holds,
+		Legend: o.palette.Legend(nodes), Lines: o.palette.Lines(own.Account), Concerns: ui.Fold(list), Holds: own.Holds,
 	}}, nil
 }

@@ -183,7 +183,7 @@ func describeLift(s *steering) error {
 		return rpc.Errorf(http.StatusBadRequest, "this action must name a line, a plant or *")
 	}
 	s.Button, s.On, s.NeedsReason = fmt.Sprintf("Lift the hold of %s", s.Version), []fleet.Scope{s.Scope}, true
-	s.Effect = fmt.Sprintf("%s may give verdicts again, although no labels have cleared it. The same alarm rings again only if things get worse. This ends its hold on:", s.Version)
+	s.Effect = fmt.Sprintf("No labels have cleared %s. After a lift, the same alarm rings again only if things get worse. This ends its hold on:", s.Version)
 	s.command = rollout.Lift{Version: s.Version, Scope: s.Scope}
 	return nil
 }

@@ -79,6 +79,9 @@ func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.
 				}
 			}
 		}
+		if to == "" && serving == 0 {
+			p.Uninspected = append(p.Uninspected, fleet.Scope(line.ID))
+		}
 		moves[to] = append(moves[to], fleet.Scope(line.ID))
 	}
 	for _, to := range slices.Sorted(maps.Keys(moves)) {

@@ -47,6 +47,11 @@ func remedyFor(n api.NodeStatus) remedy {
 			Advice: fmt.Sprintf("It leaves %s by itself once a line mate is back or added. Or the line can stop: its parts then get no verdict while the node loads the other version. That covers this one swap.", n.Version),
 			Kind:   plan.AllowStop, Button: fmt.Sprintf("Let line %s stop for the swap", n.ID.Line()),
 		}
+	case slices.Contains(n.Impairments, health.UnconfirmedPlan):
+		return remedy{
+			Advice: "It may have missed a rollback while it was off. If those machines will not be back soon, it can trust the plan that it has, and stop marking. That covers this one boot.",
+			Kind:   plan.StartNode, Button: fmt.Sprintf("Start %s on the plan that it has", n.ID),
+		}
 	case n.NotBuilt:
 		return remedy{Advice: "It has never enrolled. Start it with a join token, or put it in maintenance in the fleet file."}
 	case n.State == health.Unknown && !n.Awaited:
@@ -70,6 +75,8 @@ func remedyFor(n api.NodeStatus) remedy {
 		return remedy{Advice: "It needs no order from the plant, and waits for an operator at HQ."}
 	case n.State == health.Refused:
 		return remedy{Advice: "No order from the plant mends this. 'kestrel doctor' on the node, and its log, say more."}
+	case len(n.Impairments) > 0:
+		return remedy{Advice: "No order from the plant mends this."}
 	case n.Reason == "":
 		return remedy{Advice: "There is nothing to do."}
 	}
@@ -91,7 +98,7 @@ func (p *pages) node(v *ui.Visit) (ui.Page, error) {
 	s := p.Status()
 	holds := slices.DeleteFunc(s.Holds, func(h api.Hold) bool { return !h.Scope.Covers(string(n.ID)) })
 	page := nodePage{n, path.Base(string(n.ID)), p.Boot(n.ID), remedyFor(n), s.Isolated, time.Now(), holds}
-	if len(holds) > 0 && n.Reason == "" && page.Remedy.Kind == "" {
+	if len(holds) > 0 && n.Reason == "" && len(n.Impairments) == 0 && page.Remedy.Kind == "" {
 		page.Remedy.Advice = "The node needs no order. Labels on the line's parts can end the hold, and so can an operator at HQ."
 	}
 	for _, scoring := range s.Scoring {

@@ -221,7 +221,7 @@ func (p *pages) plant(*ui.Visit) (ui.Page, error) {
 	concerns = slices.Concat(concerns, ui.Obstacles(words.Wary, suspected), ui.Troubles(s.Nodes, s.Account), ui.Obstacles(words.Wary, words.Warnings(s.Account)))
 	page := plantPage{
 		SiteStatus: s, Headline: ui.Qualify(ui.Headline(s.Account, palette), concerns), Link: words.Link(s),
-		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes, s.Lines), Concerns: ui.Fold(concerns), Routine: routine,
+		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Account), Concerns: ui.Fold(concerns), Routine: routine,
 	}
 	page.AllServe = !slices.ContainsFunc(s.Lines, func(line api.LineStatus) bool {
 		return line.State != api.LineServing && !line.State.Resting()

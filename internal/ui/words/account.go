@@ -67,6 +67,8 @@ func NodeTone(n api.NodeStatus) Tone {
 		return Wary
 	case n.Cause == health.NoVerdicts:
 		return Alarm
+	case n.State == health.Current && len(n.Impairments) > 0:
+		return Wary
 	}
 	return StateTone(n.State)
 }

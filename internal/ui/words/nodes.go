@@ -221,6 +221,8 @@ func Track(t api.TrackStatus) Note {
 	switch {
 	case t.State != api.LineServing:
 		return Wary.Of("%s", t.State)
+	case t.InUse && t.NoParts:
+		return Note{Text: "no parts now"}
 	case t.InUse:
 		return Well.Of("in use")
 	}
