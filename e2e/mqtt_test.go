@@ -162,6 +162,7 @@ func TestAChangeoverIsAnnouncedThroughTheBrokerOfACutOffPlant(t *testing.T) {
 	announce("mistake", `"top", "bore"`, api.PrepareReady, 0)
 	announce("typo", `"shatf"`, api.PrepareRefused, 0)
 	announce("correction", `"shaft"`, api.PrepareReady, 1)
+	announce("mistake", `"top", "bore"`, api.PrepareRefused, 0)
 	_, err := r.product("shaft", []byte("a part")).judge()
 	must(t, err)
 	awaitMessage(r, mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status"), func(s mqtt.Status) bool {

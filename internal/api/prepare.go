@@ -9,7 +9,7 @@ const PathPlantPrepare = "/v1/prepare"
 type Prepare struct {
 	Line   fleet.LineID      `json:"line"`
 	Models []fleet.ModelName `json:"models"`
-	// ID tells a new announcement from the repeat of an earlier one with the same models.
+	// ID tells a new announcement from the repeat of an earlier one with the same models. A repeat keeps its place in the order.
 	ID string `json:"id,omitempty"`
 }
 

@@ -40,11 +40,23 @@ func (n *node) servePrepare(ctx context.Context, _ pki.Name, p poll.Prepare) (ap
 	if p.Line != n.id.Line() {
 		return api.PreparedNode{}, rpc.Errorf(http.StatusConflict, "this is %s", n.id)
 	}
-	if len(p.Check) > 0 {
+	var asked poll.Announcement
+	switch {
+	case p.Asked >= 0 && p.Asked < len(p.Announcements):
+		asked = p.Announcements[p.Asked]
+		n.update(func(now time.Duration) { n.rules.Announce(now, p.Announcements, asked.Key) })
+	case len(p.Check) > 0:
 		return n.prepared(p.Check), nil
+	default:
+		n.update(func(now time.Duration) { asked = n.rules.PrepareProduct(now, p.ID, p.Models) })
 	}
-	n.update(func(now time.Duration) { n.rules.PrepareProduct(now, p.ID, p.Models) })
-	return n.awaitPrepared(ctx, p.Models...), nil
+	answer := n.awaitPrepared(ctx, asked.Models...)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if answer.State == api.PrepareRefused && n.rules.Replaced(asked) {
+		answer.Reason = fmt.Sprintf("%s has no slot, since a later announcement comes first. To put it first, announce it again under a new id", prose.Some(fleet.Spell(asked.Models)))
+	}
+	return answer, nil
 }
 
 // awaitPrepared returns once the node serves all the names, and otherwise says after poll.PrepareWait how far it has come.
@@ -74,7 +86,7 @@ func (n *node) prepared(models []fleet.ModelName) api.PreparedNode {
 	for _, other := range n.rules.Announced() {
 		switch {
 		case slices.Contains(models, other):
-		case n.rules.Standing(other).Cause == health.NoFreeSlot && n.duty(other).Version == "":
+		case n.rules.Outranked(other), n.rules.Standing(other).Cause == health.NoFreeSlot && n.duty(other).Version == "":
 			p.Displaced = append(p.Displaced, other)
 		default:
 			holders = append(holders, other)
@@ -89,7 +101,7 @@ func (n *node) prepared(models []fleet.ModelName) api.PreparedNode {
 		if t.Parked() {
 			p.Reason = fmt.Sprintf("%s is not loaded: no announcement of it stands on this node, as after a correction", model)
 		}
-		if t.Cause == health.NoFreeSlot && len(holders) > 0 {
+		if (t.Cause == health.NoFreeSlot || n.rules.Outranked(model)) && len(holders) > 0 {
 			p.Reason = fmt.Sprintf("%s is not loaded: this node has no free slot, and keeps the announced %s. To replace that announcement, use kestrel plant prepare",
 				model, prose.Some(fleet.Spell(holders)))
 		}

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"kestrel/internal/api"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/site/mqtt"
 )
@@ -16,9 +15,7 @@ func (s *site) openMQTT() (err error) {
 	}
 	s.mqtt, err = mqtt.Open(mqtt.Options{
 		MQTT: *s.Config.MQTT, Dir: filepath.Join(s.Config.Data, mqttName), Self: s.Identity.Name, Lines: s.lineStatuses, Records: s.ledger,
-		Prepare: func(ctx context.Context, p api.Prepare) (api.Preparation, error) {
-			return s.prepare(ctx, "", p)
-		},
+		Announcements: &s.announcements, Prepare: s.passOn,
 	})
 	return err
 }

@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/poll"
-	"kestrel/internal/platform/prose"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
 
@@ -21,31 +21,41 @@ const (
 	stillReadyTimeout = time.Second
 )
 
-// prepare passes a changeover's announcement to a line's nodes. The agent keeps nothing of it.
+// prepare takes a changeover's announcement over the API, and passes it on.
 func (s *site) prepare(ctx context.Context, _ string, p api.Prepare) (api.Preparation, error) {
-	s.mu.Lock()
-	plant, line, addrs := s.plan.Plant, s.plan.Line(p.Line), s.rules.Addresses()
-	s.mu.Unlock()
-	if line == nil {
-		return api.Preparation{}, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", plant, p.Line)
-	}
-	for i, typed := range p.Models {
-		p.Models[i] = line.Meant(typed)
-	}
-	p.Models = slices.Compact(slices.Sorted(slices.Values(p.Models)))
-	nodes := slices.DeleteFunc(slices.Clone(line.Nodes), func(n fleet.Node) bool { return n.Maintenance })
-	if err := checkPrepare(line.Line, nodes, p.Models); err != nil {
+	p, err := s.announcements.Note(clock.Now(), p)
+	if err != nil {
 		return api.Preparation{}, err
 	}
-	answers := askToPrepare(ctx, nodes, p, func(ctx context.Context, node fleet.NodeID, request poll.Prepare) (api.PreparedNode, error) {
-		return rpc.Call[api.PreparedNode](ctx, s.LAN, addrs[node], rpc.PathPrepare, request)
+	result, err := s.passOn(ctx, p)
+	if result.Ready || slices.ContainsFunc(result.Nodes, func(n api.PreparedNode) bool { return n.State == api.PrepareRefused }) {
+		s.announcements.Answered(p)
+	}
+	return result, err
+}
+
+// passOn asks a line's nodes after an announcement that has been noted.
+func (s *site) passOn(ctx context.Context, p api.Prepare) (api.Preparation, error) {
+	nodes, err := s.announcements.Nodes(clock.Now(), p)
+	if err != nil {
+		return api.Preparation{}, err
+	}
+	addrs := s.nodeAddrs()
+	answers := askToPrepare(ctx, nodes, p, func(ctx context.Context, id fleet.NodeID, request poll.Prepare) (api.PreparedNode, error) {
+		// A question goes first. Ages that waited in a socket, through a cut or a freeze, would make old announcements look new.
+		answer, err := rpc.Call[api.PreparedNode](ctx, s.LAN, addrs[id], rpc.PathPrepare, poll.Prepare{Line: p.Line, Check: p.Models})
+		if err != nil || len(request.Check) > 0 {
+			return answer, err
+		}
+		node := nodes[slices.IndexFunc(nodes, func(n fleet.Node) bool { return n.ID == id })]
+		return rpc.Call[api.PreparedNode](ctx, s.LAN, addrs[id], rpc.PathPrepare, s.announcements.Request(clock.Now(), p, node))
 	})
 	some := func(state api.PrepareState) bool {
 		return slices.ContainsFunc(answers, func(n api.PreparedNode) bool { return n.State == state })
 	}
 	ready := !some(api.PrepareLoading) && !some(api.PrepareRefused)
 	if ready && !some(api.PrepareReady) {
-		return api.Preparation{}, rpc.Errorf(http.StatusServiceUnavailable, "no node of %s answers this site agent", line.ID)
+		return api.Preparation{}, rpc.Errorf(http.StatusServiceUnavailable, "no node of %s answers this site agent", p.Line)
 	}
 	return api.Preparation{Ready: ready, Nodes: answers}, nil
 }
@@ -79,21 +89,4 @@ func askToPrepare(ctx context.Context, nodes []fleet.Node, p api.Prepare,
 	}
 	calls.Wait()
 	return answers
-}
-
-func checkPrepare(line fleet.Line, nodes []fleet.Node, models []fleet.ModelName) error {
-	if len(models) == 0 {
-		return rpc.Errorf(http.StatusBadRequest, "name a model to prepare: %s has %s", line.ID, prose.Some(fleet.Spell(line.Names())))
-	}
-	for _, model := range models {
-		if !line.Lists(model) {
-			return rpc.Errorf(http.StatusBadRequest, "%s has no model %q: it has %s", line.ID, model, prose.Some(fleet.Spell(line.Names())))
-		}
-	}
-	for _, node := range nodes {
-		if node.Budget() < len(models) {
-			return rpc.Errorf(http.StatusConflict, "%s has %s, too few for %d models", node.ID, prose.Count(node.Budget(), "slot"), len(models))
-		}
-	}
-	return nil
 }

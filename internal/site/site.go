@@ -30,6 +30,7 @@ import (
 	"kestrel/internal/platform/systemd"
 	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/announce"
 	"kestrel/internal/site/backup"
 	"kestrel/internal/site/ledger"
 	"kestrel/internal/site/mappings"
@@ -57,6 +58,7 @@ type site struct {
 	cache          cache.Cache
 	// endingsWanted says that HQ's last answer has asked for the lists of revocations.
 	endingsWanted atomic.Bool
+	announcements announce.Lists
 	// mqtt is nil in a plant without a broker.
 	mqtt *mqtt.Publisher
 
@@ -247,6 +249,7 @@ func (s *site) update(event func(now time.Duration)) {
 		s.ledger.SetPlan(p)
 		s.references.SetPlan(p)
 		s.watcher.SetPlan(p)
+		s.announcements.SetPlan(p)
 		s.CapLAN(p.Site.LANCap)
 	}
 }

@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,8 +13,15 @@ import (
 // A station announces only its own camera's model, so it takes no slot from another announcement. One that comes through an
 // agent lists all of the next product's, so it corrects the earlier ones if they do not all fit.
 
-// repeatsFor is the longest time between two of the calls with which one announcement is followed until its loads end.
-const repeatsFor = poll.PrepareWait + poll.Window
+// announcement is one that came through an agent.
+type announcement struct {
+	key    string
+	models []fleet.ModelName
+	// at is when an agent first had it. A message's delay can only make that look later, so the earliest date stands.
+	at time.Duration
+	// taken says that its names have been prepared.
+	taken bool
+}
 
 // Prepare takes a station's announcement of parts under the name, so that the line's nodes load it beside those in use.
 func (n *Node) Prepare(now time.Duration, model fleet.ModelName) {
@@ -23,35 +31,85 @@ func (n *Node) Prepare(now time.Duration, model fleet.ModelName) {
 	}
 }
 
-// PrepareProduct takes an announcement from an agent. One without an id repeats any earlier one of the same names.
-func (n *Node) PrepareProduct(now time.Duration, id string, models []fleet.ModelName) {
+// PrepareProduct takes an announcement from an agent of release 5, which gives no ages.
+func (n *Node) PrepareProduct(now time.Duration, id string, models []fleet.ModelName) poll.Announcement {
+	a := poll.Announcement{Key: poll.AnnouncementKey(id, models), Models: models}
 	n.now = now
-	repeat := !slices.ContainsFunc(models, func(model fleet.ModelName) bool {
-		u := n.usage.of(model)
-		// Mates pass on no ids, so a node that has only their word cannot tell that one is new.
-		return !n.prepared(model) || u.ranked == longAgo || u.ownRanked != longAgo && u.isNew(id)
-	})
-	// One that has just been corrected may be asked after once more, which must not undo the correction.
-	corrected := repeat && slices.ContainsFunc(n.Announced(), func(other fleet.ModelName) bool {
-		return !slices.Contains(models, other) && now < n.usage.of(other).ranked+repeatsFor
-	})
-	for _, model := range models {
-		n.Prepare(now, model)
-		if n.line.Lists(model) && !corrected {
-			n.usage.rank(model, now, true)
-			n.usage.noteID(model, id)
+	if id == "" && slices.ContainsFunc(models, func(model fleet.ModelName) bool { return !n.prepared(model) }) {
+		n.usage.announcements = slices.DeleteFunc(n.usage.announcements, func(known announcement) bool { return known.key == a.Key })
+	}
+	n.Announce(now, []poll.Announcement{a}, a.Key)
+	return a
+}
+
+// Announce takes an agent's list, and prepares the announcement that it asks after and the later ones.
+func (n *Node) Announce(now time.Duration, list []poll.Announcement, asked string) {
+	n.now = now
+	u := &n.usage
+	u.merge(now, list)
+	from := u.place(asked)
+	for i := from; i >= 0 && i < len(u.announcements); i++ {
+		a := &u.announcements[i]
+		for _, model := range a.models {
+			// A repeat renews an announcement, unless a later one has displaced it.
+			renewed := i == from && (i == len(u.announcements)-1 || n.prepared(model) && n.hasSlot(model))
+			switch {
+			case !n.line.Lists(model), a.taken && !renewed:
+				continue
+			case renewed:
+				n.notePreparation(model, now, true)
+			default:
+				n.notePreparation(model, a.at, true)
+			}
+			u.rank(model, a.at, true)
+		}
+		a.taken = true
+	}
+	u.rankByList()
+}
+
+// place returns an announcement's index, or -1.
+func (u *usage) place(key string) int {
+	return slices.IndexFunc(u.announcements, func(a announcement) bool { return a.key == key })
+}
+
+// merge takes the list of an agent or a line mate.
+func (u *usage) merge(now time.Duration, list []poll.Announcement) {
+	u.announcements = slices.DeleteFunc(u.announcements, func(a announcement) bool { return now-a.at >= poll.AnnouncedFor })
+	for _, a := range list {
+		at := now - max(0, a.Age)
+		if i := u.place(a.Key); i >= 0 {
+			u.announcements[i].at = min(u.announcements[i].at, at)
+		} else {
+			u.announcements = append(u.announcements, announcement{key: a.Key, models: a.Models, at: at})
+		}
+	}
+	slices.SortStableFunc(u.announcements, func(a, b announcement) int { return cmp.Compare(a.at, b.at) })
+	u.announcements = u.announcements[max(0, len(u.announcements)-poll.MaxAnnouncements):]
+}
+
+// rankByList gives each name that an agent has announced the date of its latest announcement.
+func (u *usage) rankByList() {
+	for _, a := range u.announcements {
+		for _, model := range a.models {
+			if name := u.of(model); name.ranked != longAgo {
+				name.ranked = a.at
+				u.names[model] = name
+			}
 		}
 	}
 }
 
-func (u use) isNew(id string) bool { return id != "" && !slices.Contains(u.announcements[:], id) }
-
-func (u *usage) noteID(model fleet.ModelName, id string) {
-	if name := u.of(model); name.isNew(id) {
-		copy(name.announcements[1:], name.announcements[:])
-		name.announcements[0] = id
-		u.names[model] = name
+func (u *usage) list(now time.Duration) (list []poll.Announcement) {
+	for _, a := range u.announcements {
+		list = append(list, poll.Announcement{Key: a.key, Models: a.models, Age: now - a.at})
 	}
+	return list
+}
+
+// Replaced reports whether a later announcement has come, and one of this one's names has no slot.
+func (n *Node) Replaced(a poll.Announcement) bool {
+	return n.usage.place(a.Key) < len(n.usage.announcements)-1 && slices.ContainsFunc(a.Models, func(model fleet.ModelName) bool { return !n.hasSlot(model) })
 }
 
 // Announced returns the names whose runs have been announced, and have yet to begin.
@@ -59,23 +117,27 @@ func (n *Node) Announced() []fleet.ModelName {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.usage.names)), func(model fleet.ModelName) bool { return !n.prepared(model) })
 }
 
-// Outranked reports whether an agent has passed on the name's announcement, and a later one.
-func (n *Node) Outranked(model fleet.ModelName) bool {
-	own := n.usage.of(model).ranked
-	return own != longAgo && slices.ContainsFunc(n.Announced(), func(other fleet.ModelName) bool { return n.usage.of(other).ranked > own })
+// announced returns the name's place among the announcements.
+func (u use) announced() time.Duration {
+	if u.ranked != longAgo {
+		return u.ranked
+	}
+	return u.prepared
 }
 
-// endCorrected ends the announcements that a later one has left without a slot, or they would take one back when that is
-// spent. Until its run begins they get a moment, in which the last product may free a slot.
+// Outranked reports whether the name is announced, and has no slot beside one that an agent has announced later.
+func (n *Node) Outranked(model fleet.ModelName) bool {
+	later := func(other fleet.ModelName) bool { return n.usage.of(other).ranked > n.usage.of(model).announced() }
+	return n.prepared(model) && !n.hasSlot(model) && slices.ContainsFunc(n.Announced(), later)
+}
+
+// endCorrected ends the announcements that are still without a slot when a later one is spent, or they would take its slot
+// back. Until then the last product may free one for them.
 func (n *Node) endCorrected() {
 	for _, model := range slices.DeleteFunc(n.Announced(), n.hasSlot) {
 		own := n.usage.of(model)
-		announced := own.ranked
-		if announced == longAgo {
-			announced = own.prepared
-		}
-		for _, other := range n.usage.names {
-			if other.ranked > announced && (other.began >= other.ranked || !n.before(other.ranked+repeatsFor)) {
+		for name, other := range n.usage.names {
+			if other.ranked > own.announced() && !n.prepared(name) {
 				own.corrected = n.now
 			}
 		}
@@ -91,7 +153,7 @@ func (n *Node) notePreparation(model fleet.ModelName, at time.Duration, own bool
 	}
 	name.prepared = max(name.prepared, at)
 	if own {
-		name.ownPrepared, u.untold, u.nextTell = at, true, at
+		name.ownPrepared, u.untold, u.nextTell = max(name.ownPrepared, at), true, at
 	}
 	u.names[model] = name
 }

@@ -187,9 +187,9 @@ func (n *Node) placeTracks(held func(plan.Digest) bool) {
 		shares = shareSlots(n.budget(), n.claimants(names))
 		n.stopThrashing(names, shares)
 	}
-	// A name that is asked for in vain keeps its track, which says why.
+	// A name that is asked for in vain keeps its track, which says why. A corrected announcement is no trouble.
 	wanted := func(model fleet.ModelName) bool {
-		return shares[model] > 0 || n.line.Lists(model) && (n.busy(model) || n.prepared(model))
+		return shares[model] > 0 || n.line.Lists(model) && (n.busy(model) || n.prepared(model) && !n.Outranked(model))
 	}
 	for _, t := range n.tracks {
 		if t.room > 0 && shares[t.model] == 0 {

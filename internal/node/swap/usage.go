@@ -38,6 +38,8 @@ type usage struct {
 	// production is a clock that runs only while parts come, the last at lastPart. By the time of day, every name would
 	// look abandoned after a break, and the first to resume could push out the others.
 	production, lastPart time.Duration
+	// announcements has those that came through agents, oldest first.
+	announcements []announcement
 	// untold says that the line mates have yet to hear the latest, which they may from nextTell.
 	untold   bool
 	nextTell time.Duration
@@ -61,10 +63,8 @@ type use struct {
 	standstill time.Duration
 	// shortTray is set by a load that gave no verdict, until a tray lasts that long.
 	shortTray time.Duration
-	// ranked is when an agent passed on its announcement. Of prepared names, the latest so ranked gets a slot first.
+	// ranked is when an agent first had its announcement. Of prepared names, the latest so ranked gets a slot first.
 	ranked time.Duration
-	// announcements has the ids of the latest that were so ranked.
-	announcements [4]string
 	// corrected is when a later announcement ended its own.
 	corrected time.Duration
 	// ownPart, ownPrepared and ownRanked are what reached this very node. It passes on nothing else, since each hop adds its delay.
@@ -272,6 +272,9 @@ func (n *Node) ownUsage() (own poll.Usage) {
 			}
 		}
 	}
+	if len(own.Ranked) > 0 {
+		own.Announcements = n.usage.list(n.now)
+	}
 	return own
 }
 
@@ -287,6 +290,8 @@ func (n *Node) hearUsage(heard poll.Usage) {
 	for model, age := range heard.Ranked {
 		n.usage.rank(model, n.now-max(0, age), false)
 	}
+	n.usage.merge(n.now, heard.Announcements)
+	n.usage.rankByList()
 }
 
 // TakesParts reports whether the node serves a name, or has none that it should. Only a part would then load one.

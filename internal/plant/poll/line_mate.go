@@ -57,6 +57,8 @@ type Usage struct {
 	Prepared map[fleet.ModelName]time.Duration `json:"prepared,omitempty"`
 	// Ranked has those of Prepared that an agent has announced.
 	Ranked map[fleet.ModelName]time.Duration `json:"ranked,omitempty"`
+	// Announcements goes with Ranked, and gives its order. Ages that travel apart are too inexact for that.
+	Announcements []Announcement `json:"announcements,omitempty"`
 }
 
 // Track returns what the node says of one model name.

@@ -1,13 +1,40 @@
 package poll
 
-import "kestrel/internal/fleet"
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"kestrel/internal/fleet"
+)
+
+// A line's announcements keep their places for AnnouncedFor, unless MaxAnnouncements others follow.
+const (
+	AnnouncedFor     = 10 * time.Minute
+	MaxAnnouncements = 100
+)
 
 // Prepare passes a changeover's announcement from a site agent to a node.
 type Prepare struct {
-	Line   fleet.LineID      `json:"line"`
+	Line fleet.LineID `json:"line"`
+	// Announcements has all of the line's that the agent knows, oldest first. The answer is about the one at index Asked.
+	Announcements []Announcement `json:"announcements,omitempty"`
+	Asked         int            `json:"asked,omitempty"`
+	// Check, without Announcements, only asks whether these names are loaded.
+	Check []fleet.ModelName `json:"check,omitempty"`
+	// Models and ID are all that release 5 knows of an announcement.
 	Models []fleet.ModelName `json:"models"`
 	ID     string            `json:"id,omitempty"`
-	// Check, in place of Models, only asks whether these names are still loaded. A node of release 4 sees an announcement of
-	// nothing, and repeats its "ready".
-	Check []fleet.ModelName `json:"check,omitempty"`
+}
+
+// Announcement is one that came through an agent, Age ago by the sender's clock.
+type Announcement struct {
+	Key    string            `json:"key"`
+	Models []fleet.ModelName `json:"models"`
+	Age    time.Duration     `json:"age"`
+}
+
+// AnnouncementKey is the same for each repeat of an announcement, at either agent.
+func AnnouncementKey(id string, models []fleet.ModelName) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%q %q", id, models)))
 }

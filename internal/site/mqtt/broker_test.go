@@ -67,7 +67,7 @@ func newAgent(t *testing.T, b *mqtttest.Broker, number int) *agent {
 	a := &agent{t: t, status: serving()}
 	a.options = Options{
 		MQTT: config.MQTT{Broker: "mqtt://" + b.Address(), Prefix: "kestrel"}, Dir: t.TempDir(), Self: pki.AgentName("p01", number),
-		Records: a, Prepare: a.prepare, Lines: func() (lines []Status) {
+		Records: a, Announcements: newLists(), Prepare: a.prepare, Lines: func() (lines []Status) {
 			a.with(func() { lines = []Status{a.status} })
 			return lines
 		},

@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/platform/watch"
+	"kestrel/internal/site/announce"
 )
 
 const (
@@ -44,9 +45,11 @@ type Options struct {
 	Dir  string
 	Self pki.Name
 	// Lines describes each of the plant's lines.
-	Lines   func() []Status
-	Prepare func(context.Context, api.Prepare) (api.Preparation, error)
-	Records Records
+	Lines func() []Status
+	// Prepare asks the nodes after one of the Announcements.
+	Announcements *announce.Lists
+	Prepare       func(context.Context, api.Prepare) (api.Preparation, error)
+	Records       Records
 }
 
 // Publisher is one site agent's client of the broker.

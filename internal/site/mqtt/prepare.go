@@ -21,11 +21,6 @@ const (
 	maxPreparations = 1000
 	// prepareTimeout is how long the agent follows a line's loads.
 	prepareTimeout = 10 * time.Minute
-	// headStart is how long before its line's next announcement one is passed on. Nodes rank them as they arrive, and answer
-	// only after the loads, for which a correction must not wait.
-	headStart = 250 * time.Millisecond
-	// maxTurnWait keeps a steady stream of announcements from falling ever further behind.
-	maxTurnWait = 8 * headStart
 )
 
 // Readiness answers the announcement of a changeover.
@@ -46,8 +41,8 @@ type Readiness struct {
 type preparation struct {
 	Readiness
 	cancel context.CancelFunc
-	// due is when it is first passed on.
-	due time.Duration
+	// noted is the announcement as its line's list has it.
+	noted api.Prepare
 }
 
 func (r Readiness) sameCommand(other Readiness) bool {
@@ -105,20 +100,27 @@ func (s *session) hearCommand(ctx context.Context, now time.Duration, line fleet
 	if len(s.preparations) >= maxPreparations {
 		r = r.refused(fmt.Errorf("%d announcements wait for their answers already", maxPreparations))
 	}
-	current, cancel := context.WithCancel(ctx)
-	p := &preparation{r, cancel, now}
-	for _, earlier := range s.preparations {
-		if earlier.Line == line && r.State == api.PrepareLoading {
-			p.due = max(p.due, min(earlier.due+headStart, now+maxTurnWait))
+	var noted api.Prepare
+	if r.State == api.PrepareLoading {
+		var err error
+		// It is noted here, and not by its worker, since only this call comes in the broker's order.
+		if noted, err = s.Announcements.Note(now, api.Prepare{Line: line, Models: r.Models, ID: r.ID}); err != nil {
+			r = r.refused(err)
 		}
 	}
+	current, cancel := context.WithCancel(ctx)
+	p := &preparation{r, cancel, noted}
 	s.preparations = append(s.preparations, p)
 	s.workers.Go(func() {
 		defer cancel()
-		if clock.Sleep(current, p.due-now) {
-			s.follow(current, p)
-		}
+		s.follow(current, p)
 	})
+}
+
+// forget ends the work on an announcement. It needs s.mu.
+func (s *session) forget(p *preparation) {
+	s.preparations = slices.DeleteFunc(s.preparations, func(other *preparation) bool { return other == p })
+	s.Announcements.Answered(p.noted)
 }
 
 // hearReadiness leaves the last word on an announcement to the agent that has it first.
@@ -126,7 +128,7 @@ func (s *session) hearReadiness(r Readiness) {
 	i := slices.IndexFunc(s.preparations, func(p *preparation) bool { return p.sameCommand(r) })
 	if i >= 0 && r.State != api.PrepareLoading && r.Agent != s.Self.ID {
 		s.preparations[i].cancel()
-		s.preparations = slices.Delete(s.preparations, i, i+1)
+		s.forget(s.preparations[i])
 	}
 }
 
@@ -139,14 +141,14 @@ func (s *session) follow(ctx context.Context, p *preparation) {
 		}
 	}
 	outcome := make(chan Readiness, 1)
-	s.workers.Go(func() { outcome <- s.awaitLoads(ctx, p.Readiness) })
+	s.workers.Go(func() { outcome <- s.awaitLoads(ctx, p.Readiness, p.noted) })
 	for wait := time.Second; ; wait = heartbeat {
 		select {
 		case <-time.After(wait):
 			tell(p.Readiness)
 		case r := <-outcome:
 			s.mu.Lock()
-			s.preparations = slices.DeleteFunc(s.preparations, func(other *preparation) bool { return other == p })
+			s.forget(p)
 			s.mu.Unlock()
 			tell(r)
 			return
@@ -155,9 +157,9 @@ func (s *session) follow(ctx context.Context, p *preparation) {
 }
 
 // awaitLoads does not give up on a line that it cannot reach: the other agent may.
-func (s *session) awaitLoads(ctx context.Context, r Readiness) Readiness {
+func (s *session) awaitLoads(ctx context.Context, r Readiness, noted api.Prepare) Readiness {
 	for began := clock.Now(); r.State == api.PrepareLoading; {
-		result, err := s.Prepare(ctx, api.Prepare{Line: r.Line, Models: slices.Clone(r.Models), ID: r.ID})
+		result, err := s.Prepare(ctx, noted)
 		r.Nodes = result.Nodes
 		refusing := slices.IndexFunc(r.Nodes, func(n api.PreparedNode) bool { return n.State == api.PrepareRefused })
 		switch {

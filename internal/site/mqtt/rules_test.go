@@ -18,7 +18,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/site/announce"
 )
 
 const testLine = fleet.LineID("p01/l01")
@@ -37,6 +37,20 @@ func unheard(alarms ...string) Status {
 	return s
 }
 
+func newLists() *announce.Lists {
+	lists, names := &announce.Lists{}, []fleet.ModelName{"top", "bore", "mistake", "last-week", "wrong", "right"}
+	lists.SetPlan(&plan.Plan{Plant: "p01", Lines: []plan.Line{{Line: fleet.Line{ID: testLine, Models: names}}}})
+	return lists
+}
+
+// listed returns the first name of each announcement that a node gets when it is asked after this one.
+func listed(s *session, p api.Prepare) (names []string) {
+	for _, a := range s.Announcements.Request(s.looked, p, fleet.Node{}).Announcements {
+		names = append(names, string(a.Models[0]))
+	}
+	return names
+}
+
 // plant runs both agents' rules against a broker in virtual time.
 type plant struct {
 	t      *testing.T
@@ -53,7 +67,7 @@ type plant struct {
 func newPlant(t *testing.T) *plant {
 	p := &plant{t: t, now: time.Hour, sees: [2]Status{serving(), serving()}}
 	for i := range p.agents {
-		publisher, err := Open(Options{Dir: t.TempDir(), Self: pki.AgentName("p01", i+1)})
+		publisher, err := Open(Options{Dir: t.TempDir(), Self: pki.AgentName("p01", i+1), Announcements: newLists()})
 		must(t, err)
 		p.agents[i] = publisher.newSession()
 	}
@@ -339,20 +353,27 @@ func TestAnAgentThatWasFrozenTakesNoCommandThatHasWaited(t *testing.T) {
 
 func TestALinesAnnouncementsArePassedOnInTheBrokersOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, began, passedOn := newPlant(t).agents[0], time.Now(), make([]time.Duration, 4)
+		s, sent, calls := newPlant(t).agents[0], []string{"top", "wrong", "bore", "right"}, 0
+		all := make(chan struct{})
 		s.Prepare = func(ctx context.Context, p api.Prepare) (api.Preparation, error) {
-			passedOn[p.ID[0]-'0'] = time.Since(began)
+			<-all
+			s.mu.Lock()
+			calls++
+			s.mu.Unlock()
+			if got := listed(s, p); !slices.Equal(got, sent) {
+				t.Errorf("the call for %s lists %q", p.Models, got)
+			}
 			<-ctx.Done()
 			return api.Preparation{}, ctx.Err()
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond) // before the first "loading", which needs a broker
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond) // none waits for another
 		defer cancel()
-		for i, line := range []fleet.LineID{testLine, testLine, "p01/other", testLine} {
-			s.hearCommand(ctx, s.looked, line, fmt.Appendf(nil, `{"id": "%d", "models": ["m%[1]d"]}`, i))
+		for _, name := range sent {
+			s.hearCommand(ctx, s.looked, testLine, fmt.Appendf(nil, `{"models": [%q]}`, name))
 		}
-		s.workers.Wait()
-		if want := []time.Duration{0, headStart, 0, 2 * headStart}; !slices.Equal(passedOn, want) {
-			t.Errorf("they were passed on after %v, want %v", passedOn, want)
+		close(all)
+		if s.workers.Wait(); calls != len(sent) {
+			t.Errorf("%d were passed on", calls)
 		}
 	})
 }
@@ -367,7 +388,7 @@ func TestAnnouncementsKeepTheirOrderThroughACut(t *testing.T) {
 				return api.Preparation{}, errors.New("no node answers")
 			}
 			s.mu.Lock()
-			arrived = append(arrived, p.ID)
+			arrived = append(arrived, slices.DeleteFunc(listed(s, p), func(id string) bool { return slices.Contains(arrived, id) })...)
 			s.mu.Unlock()
 			<-ctx.Done()
 			return api.Preparation{}, ctx.Err()
@@ -379,7 +400,9 @@ func TestAnnouncementsKeepTheirOrderThroughACut(t *testing.T) {
 		}
 		s.workers.Wait()
 	})
-	knownissue.Expect(t, slices.Equal(arrived, []string{"wrong", "right"}), "the nodes get %q", arrived)
+	if !slices.Equal(arrived, []string{"wrong", "right"}) {
+		t.Errorf("the nodes get %q", arrived)
+	}
 }
 
 func TestTheSavedCursorIsAMinuteOldAndGoesWhenVerdictsAreTurnedOff(t *testing.T) {
