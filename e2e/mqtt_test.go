@@ -102,6 +102,7 @@ func TestABrokerGetsVersionsVerdictsAndAlarmsThroughItsOwnFaultsAndAnAgentsDeath
 func TestAFailedChallengeStandsThroughTheLossOfEachAgentAndAStopOfItsLine(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	b := r.withBroker(false)
+	r.awaitSaved("p01/site/2", "watch/p01%2Fl01%2Finspect.json")
 	r.kill("p01/site/2")
 	parts := r.awaitParts("p01", 50)
 	passed := parts[slices.IndexFunc(parts, func(p traffic.Attempt) bool { return !p.Reject })]

@@ -106,6 +106,9 @@ func watchedModelFlag(cmd *cobra.Command, model *fleet.ModelName) {
 
 func drawReceipt(p *page, line string, r linewatch.Receipt) {
 	p.line(plain.of("Saved for %s: %s %s.", line, r.By, r.Words()))
+	if len(r.Assumed) > 0 {
+		p.line(wary.of("%s", r.Assumption()))
+	}
 	switch {
 	case r.OnlyHere:
 		p.line(wary.of("Only this site agent has the alarm so far. If it stops, the other may call the line sound: keep it running, or stop the line."))

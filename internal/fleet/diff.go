@@ -48,6 +48,8 @@ func diffLine(old, next Line) []string {
 	diff = append(diff, diffNames(old, next)...)
 	diff = changed(diff, string(old.ID)+" spare_bytes", old.Cameras.TrailingBytes, next.Cameras.TrailingBytes)
 	diff = changed(diff, string(old.ID)+" white_is_zero", old.Cameras.WhiteIsZero, next.Cameras.WhiteIsZero)
+	diff = changed(diff, string(old.ID)+" views", old.Cameras.viewsText(), next.Cameras.viewsText())
+	diff = changed(diff, string(old.ID)+" ids_come_round", old.Cameras.IDsComeRound, next.Cameras.IDsComeRound)
 	return changed(diff, string(old.ID)+" tags", old.Tags.String(), next.Tags.String())
 }
 

@@ -158,7 +158,8 @@ func (r *reader) readPlant(v yamlfile.Value) {
 func (r *reader) readLine(v yamlfile.Value, plant PlantID, plantTags Tags) Line {
 	f := v.Fields("id", "tags", "cameras", "models", "slots", "nodes")
 	l := Line{ID: LineID(r.id(f["id"], "line", string(plant)+"/", "site")), Tags: readTags(f["tags"], plantTags)}
-	l.Cameras, l.Models = readCameras(f["cameras"]), r.readModels(f["models"])
+	l.Models = r.readModels(f["models"])
+	l.Cameras = readCameras(f["cameras"], l)
 	slots := f["slots"].Int(defaultSlots, 1, maxSlots)
 	nodes := f["nodes"].Required()
 	if nodes.IsScalar() {

@@ -158,6 +158,8 @@ func (w writer) line(l Line) string {
 	m.add(len(tags) > 0, "tags", w.once(tags.flow()))
 	cameras.add(l.Cameras.TrailingBytes, "spare_bytes", true)
 	cameras.add(l.Cameras.WhiteIsZero, "white_is_zero", true)
+	cameras.add(l.Cameras.HasViews(), "views", l.Cameras.viewsText())
+	cameras.add(l.Cameras.IDsComeRound, "ids_come_round", true)
 	m.nest("cameras", cameras)
 	m.add(len(l.Models) > 0, "models", w.once(listText(Spell(l.Models), quoted)))
 	slots, numbered := l.Nodes[0].Budget(), true

@@ -100,7 +100,8 @@ func (l Ledger) Warnings() (all []string) {
 		say("at the present rate its disk will hold only %.1f days of records, which is less than the plant's retention: make room, or shorten that", float64(l.RoomHours)/24)
 	}
 	if len(l.Overrun) > 0 {
-		say(`part ids on %s come round within ten minutes, so their labels need the exact "judged": have the stations send longer ids`, prose.Some(l.Overrun))
+		say(`part ids on %s come round within ten minutes, or seem to, so each verdict counts as a part, and labels need the exact "judged": `+
+			`have the stations send longer ids. If those are further cameras' verdicts, give the line "cameras: {views: N}" in the fleet file`, prose.Some(l.Overrun))
 	}
 	if len(l.Undated) > 0 {
 		say(`labels for %s are being refused, because their ids have named several parts: send "judged" with them`, prose.Some(l.Undated))

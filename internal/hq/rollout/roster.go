@@ -44,6 +44,7 @@ func (c ApplyFleet) decide(d *draft) error {
 	before := d.State
 	d.entry.Details = d.Fleet.Diff(c.File)
 	if len(d.entry.Details) > 0 {
+		d.needViewsLevel(c.File)
 		d.setRoster(c.File)
 		d.inherit(&before, initials)
 	}

@@ -20,6 +20,9 @@ type Entry struct {
 	Reason string    `json:"reason,omitempty"`
 	// Checks has the parts of a challenge.
 	Checks []Check `json:"checks,omitempty"`
+	// Assumed has the bad parts of a passed challenge that were rejected and then passed, seconds later, on a line with no
+	// views in the fleet file. Those verdicts were taken for two cameras', and may be two runs'.
+	Assumed []string `json:"assumed,omitempty"`
 	// Signs has those that an acceptance ended, and Forgot says that it dropped the track's history.
 	Signs  []health.Sign `json:"signs,omitempty"`
 	Forgot bool          `json:"forgot,omitempty"`

@@ -38,7 +38,19 @@ func (e Entry) Outcome() string {
 	if e.Failed() {
 		return "FAILED"
 	}
+	if len(e.Assumed) > 0 {
+		return "passed on an assumption"
+	}
 	return "passed"
+}
+
+// Assumption says what a challenge's pass rests on, if anything.
+func (e Entry) Assumption() string {
+	if len(e.Assumed) == 0 {
+		return ""
+	}
+	return "The line rejected " + prose.Some(e.Assumed) + ", and passed it seconds later. The challenge holds only if that was a further camera, and not a second run. " +
+		`kestrel cannot tell which until the line has "cameras: {views: N}" in the fleet file.`
 }
 
 // Words says what was done. It can follow the name of who did it.

@@ -7,6 +7,7 @@ package build
 //   - 0: release 5 and earlier, which report no level. A replica drops the fields of HQ's state that it does not know.
 //     HQ's log and backups have format 2.
 //   - 1: release 6. It knows levels. HQ's log and backups have format 3, which level 0 refuses.
+//     A line's cameras may have views and ids_come_round.
 //
 // Add to the list whatever comes to need a level.
 const Level = 1

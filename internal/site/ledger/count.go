@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/site/ledger/join"
 )
@@ -77,9 +78,17 @@ func (s *state) line(id fleet.LineID) *lineState {
 func (l *Ledger) joiner(line fleet.LineID) *join.Line {
 	state := l.state.line(line)
 	return &join.Line{
-		ID: line, Store: l.index, Reuses: state.reuses(), Laps: &state.Laps, Timeline: l.timeline, Stepped: l.history.Stepped,
+		ID: line, Store: l.index, Reuses: state.reuses(), Cameras: camerasOf(l.plan.Load(), line), Laps: &state.Laps, Timeline: l.timeline, Stepped: l.history.Stepped,
 		Changed: l.count, Waiting: l.countUnmatched, Pending: state.notePending,
 	}
+}
+
+// camerasOf takes a plan that may be nil.
+func camerasOf(p *plan.Plan, id fleet.LineID) fleet.Cameras {
+	if p == nil || p.Line(id) == nil {
+		return fleet.Cameras{}
+	}
+	return p.Line(id).Cameras
 }
 
 func (l *Ledger) count(c join.Change) {

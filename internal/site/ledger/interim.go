@@ -131,7 +131,7 @@ func (m *interim) joiner(l *Ledger, id fleet.LineID) *join.Line {
 		}
 	}
 	return &join.Line{
-		ID: id, Store: m.index, Reuses: line.reuses(), Behind: true, Laps: &line.Laps, Timeline: l.timeline, Stepped: l.history.Stepped,
+		ID: id, Store: m.index, Reuses: line.reuses(), Behind: true, Cameras: camerasOf(l.plan.Load(), id), Laps: &line.Laps, Timeline: l.timeline, Stepped: l.history.Stepped,
 		Changed: count, Waiting: func(time.Time, int) {}, Pending: line.notePending,
 	}
 }

@@ -227,7 +227,7 @@ func (l *Ledger) refusal(label part.Label, placed join.Placed, silent bool) stri
 	case label.Model != "" && planned != nil && !lists(planned, label.Model) && !placed.Part.JudgedBy(label.Model):
 		return fmt.Sprintf("has no verdict of a model %.80q, and the line lists none of that name", label.Model)
 	case placed.LabelDoubt == join.NoRest:
-		return "has named one part after another, without ten minutes of rest between them" + `: give "judged" exactly as a trace or the queue does`
+		return noRest(camerasOf(l.plan.Load(), l.lineOf(label)))
 	case placed.LabelDoubt == join.SeveralParts:
 		line.Undated.note(l.state.Age)
 		return "has been judged more than once, by its records or its labels' times" + remedy
@@ -239,4 +239,17 @@ func (l *Ledger) refusal(label part.Label, placed join.Placed, silent bool) stri
 		return "may have been used again on a node that does not answer" + remedy
 	}
 	return ""
+}
+
+// noRest says why a label needs its verdict's exact time.
+func noRest(cameras fleet.Cameras) string {
+	const remedy = `: give "judged" exactly as a trace or the queue does`
+	switch {
+	case cameras.IDsComeRound:
+		return "is on a line whose ids come round, and name one part after another" + remedy
+	case cameras.HasViews():
+		return "has kept coming for over ten minutes, or was counted before the line had its views, so it may name one part after another" + remedy
+	}
+	return "has either named one part after another without ten minutes of rest, or passed further cameras, and kestrel cannot tell which" + remedy +
+		`. For later parts, give the line "cameras: {views: N}" in the fleet file`
 }

@@ -13,7 +13,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -87,7 +86,9 @@ func TestAPictureThatRelease4CollectedIsOfTheLapThatGetsTheLabel(t *testing.T) {
 		t.Fatalf("collected %v", entries)
 	}
 	frame, view, err := a.FrameOfPart(t.Context(), "l01", asked)
-	knownissue.Expect(t, rpc.StatusOf(err) == http.StatusNotFound || view.Equal(laps[0].Judged), "another lap's picture %q is dated %v, %v", frame.Encode(), view, err)
+	if rpc.StatusOf(err) != http.StatusNotFound && !view.Equal(laps[0].Judged) {
+		t.Errorf("another lap's picture %q is dated %v, %v", frame.Encode(), view, err)
+	}
 }
 
 func TestEachLapOfAnIDHasItsOwnImageAndLabel(t *testing.T) {

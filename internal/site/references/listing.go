@@ -264,7 +264,8 @@ func (lib *Library) collectedView(name string, wanted reference.Part) (_ entry, 
 	defer lib.mu.Unlock()
 	l := lib.catalog.line(name)
 	for _, e := range l.ofPart(l.collected[wanted.ID], wanted.Judged, false) {
-		if !wanted.Alone || e.Alone || e.View == wanted.Judged.UnixMilli() {
+		// Release 4 recorded no view, so its picture may be of any lap with the id.
+		if e.Alone || e.View != 0 && (!wanted.Alone || e.View == wanted.Judged.UnixMilli()) {
 			return e, true
 		}
 	}

@@ -33,7 +33,8 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 	if err == nil {
 		w.mu.Lock()
 		if err = w.check(&c.TrackID); err == nil {
-			search = &runSearch{alone: w.Alone, track: c.TrackID, log: slices.Clone(w.track(c.TrackID).Log), nodes: w.plan.Line(c.Line).Nodes}
+			line := w.plan.Line(c.Line)
+			search = &runSearch{alone: w.Alone, track: c.TrackID, log: slices.Clone(w.track(c.TrackID).Log), nodes: line.Nodes, views: line.Cameras.ViewsOf(c.Model)}
 		}
 		w.mu.Unlock()
 	}
@@ -46,6 +47,9 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 		return linewatch.Receipt{}, err
 	}
 	entry := linewatch.Entry{By: by.name, Reason: c.Note, Checks: checks}
+	if !entry.Failed() {
+		entry.Assumed = slices.Sorted(slices.Values(search.assumed))
+	}
 	entry.ID = challengeID(entry, c.Key)
 	fresh := func(t *track) error { return unused(t.Log, entry) }
 	w.mu.Lock()

@@ -2,6 +2,7 @@ package watcher
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -13,13 +14,12 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
 // challengeOnCarriers challenges a part that was rejected, and passed some time later. Five carriers have come round every
 // 11 s, past cameras with the given delays. The line's last part has the given id.
-func challengeOnCarriers(t *testing.T, cameras []time.Duration, passedAfter time.Duration, lastID string) error {
+func challengeOnCarriers(t *testing.T, cameras []time.Duration, passedAfter time.Duration, lastID string, changes ...func(*runSearch)) error {
 	t.Helper()
 	const lap = 11 * time.Second
 	start := time.Now().Add(-2 * time.Minute)
@@ -33,19 +33,19 @@ func challengeOnCarriers(t *testing.T, cameras []time.Duration, passedAfter time
 		run(fmt.Sprint("C-", i%5), time.Duration(i)*lap/5)
 	}
 	run(lastID, 5*lap)
-	return challengeAmong(t, records, start, passedAfter, func(id string) bool { return strings.HasPrefix(id, "C-") })
+	return challengeAmong(t, records, start, passedAfter, func(id string) bool { return strings.HasPrefix(id, "C-") }, changes...)
 }
 
 // challengeAmong challenges a part that was rejected at start, and passed some time later. The ledger knows of the laps of the
 // ids that are alone.
-func challengeAmong(t *testing.T, records []part.Record, start time.Time, passedAfter time.Duration, alone func(id string) bool) error {
+func challengeAmong(t *testing.T, records []part.Record, start time.Time, passedAfter time.Duration, alone func(id string) bool, changes ...func(*runSearch)) error {
 	t.Helper()
 	records = append(records, part.Record{ID: "RED", Time: start, Version: "v1", Reject: true}, part.Record{ID: "RED", Time: start.Add(passedAfter), Version: "v1"})
-	return challengeOver(t, map[time.Duration][]part.Record{0: records}, alone)
+	return challengeOver(t, map[time.Duration][]part.Record{0: records}, alone, changes...)
 }
 
 // challengeOver challenges the part RED. The records are listed by how far their node's clock is ahead.
-func challengeOver(t *testing.T, byClock map[time.Duration][]part.Record, alone func(id string) bool) error {
+func challengeOver(t *testing.T, byClock map[time.Duration][]part.Record, alone func(id string) bool, changes ...func(*runSearch)) error {
 	t.Helper()
 	agent := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		out := part.TraceWriter{W: w}
@@ -62,8 +62,20 @@ func challengeOver(t *testing.T, byClock map[time.Duration][]part.Record, alone 
 	search.alone = func(_ context.Context, _ string, r *part.Record) (bool, error) {
 		return alone(r.ID), nil
 	}
-	return search.fillAll(t.Context(), slices.Clone(search.named))
+	for _, change := range changes {
+		change(&search)
+	}
+	checks := slices.Clone(search.named)
+	if err := search.fillAll(t.Context(), checks); err != nil || !(linewatch.Entry{Checks: checks}).Failed() {
+		return err
+	}
+	return errFailed
 }
+
+var errFailed = errors.New("the challenge has failed")
+
+// withViews gives the line that setting.
+func withViews(views int) func(*runSearch) { return func(s *runSearch) { s.views = views } }
 
 func TestAChallengeOnCarriersPassesNoMissWhateverPartCameLast(t *testing.T) {
 	for _, last := range []string{"C-0", "SAMPLE"} {
@@ -175,6 +187,74 @@ func TestAWrongClockChangesNoChallenge(t *testing.T) {
 }
 
 func TestAChallengeOnCarriersAllowsForADistantCamera(t *testing.T) {
+	if err := challengeOnCarriers(t, []time.Duration{0, 3 * time.Second}, 3*time.Second, "C-0", withViews(2)); err != nil {
+		t.Errorf("got %v", err)
+	}
 	err := challengeOnCarriers(t, []time.Duration{0, 3 * time.Second}, 3*time.Second, "C-0")
-	knownissue.Expect(t, err == nil, "got %v", err)
+	if text := fmt.Sprint(err); !strings.Contains(text, "cannot tell") || !strings.Contains(text, "cameras: {views: N}") {
+		t.Errorf("without the setting, got %v", err)
+	}
+}
+
+func TestAChallengePassesNoMissWhileALineIsBeingFilledWithCarriers(t *testing.T) {
+	const lap = 6 * time.Second
+	start := time.Now().Add(-2 * time.Minute)
+	var records []part.Record
+	for carrier := range 100 { // one is put on each second, and has come round twice
+		for laps := range 3 {
+			records = append(records, part.Record{ID: fmt.Sprint("C-", carrier), Time: start.Add(time.Duration(carrier)*time.Second + time.Duration(laps)*lap), Version: "v1"})
+		}
+	}
+	noLaps := func(string) bool { return false }
+	if err := challengeAmong(t, records, start, lap, noLaps, withViews(1)); !errors.Is(err, errFailed) {
+		t.Errorf("got %v", err)
+	}
+	var search *runSearch
+	err := challengeAmong(t, records, start, lap, noLaps, func(s *runSearch) { search = s })
+	if said := (linewatch.Entry{Assumed: search.assumed}).Assumption(); err != nil || !strings.Contains(said, "cameras: {views: N}") {
+		t.Errorf("without the setting, got %v and %q", err, said)
+	}
+}
+
+func TestAChallengeCountsTheViewsOfAPartsLastRun(t *testing.T) {
+	const passes, fails, refused = "passes", "fails", "is refused"
+	for _, c := range []struct {
+		// The verdicts are 10 s apart, and so is each dot. R is a reject.
+		verdicts string
+		views    int
+		good     bool
+		want     string
+	}{
+		{"Rp", 1, false, fails},
+		{"Rp", 1, true, passes},
+		{"Rp", 2, false, passes},
+		{"Rpppp", 5, false, passes},
+		{"Rppp", 2, false, fails},
+		{"pRp", 2, false, refused},
+		{"ppR", 2, false, passes},
+		{"p...Rp", 2, false, passes},
+		{"R...p", 2, false, fails},
+		{"p", 2, true, refused},
+		{"pRpp", 2, true, passes},
+	} {
+		start := time.Now().Add(-2 * time.Minute)
+		var records []part.Record
+		for i, verdict := range c.verdicts {
+			if verdict != '.' {
+				records = append(records, part.Record{ID: "RED", Time: start.Add(time.Duration(i) * 10 * time.Second), Version: "v1", Reject: verdict == 'R'})
+			}
+		}
+		err := challengeOver(t, map[time.Duration][]part.Record{0: records}, nil, withViews(c.views), func(s *runSearch) { s.named[0].Defective = !c.good })
+		got := passes
+		if errors.Is(err, errFailed) {
+			got = fails
+		} else if rpc.StatusOf(err) == http.StatusBadRequest {
+			got = refused
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		if got != c.want {
+			t.Errorf("%+v: it %s", c, got)
+		}
+	}
 }

@@ -36,10 +36,14 @@ type runSearch struct {
 	log    []linewatch.Entry
 	named  []linewatch.Check
 	alone  func(context.Context, string, *part.Record) (bool, error)
+	// views is how many verdicts a part has by the fleet file, or zero.
+	views int
 
-	// sampling guards usual, which is zero if it is not known.
+	// sampling guards the rest. usual is how many verdicts the line's other parts have, or zero if that is not known, and
+	// assumed has the bad parts that count as rejected only by that.
 	sampling sync.Mutex
 	usual    int
+	assumed  []string
 }
 
 // fillAll lets a doubt refuse only a pass. A wrong verdict on another part must raise its alarm all the same.
@@ -69,29 +73,43 @@ func (s *runSearch) fill(ctx context.Context, check *linewatch.Check) (doubt, er
 		return nil, rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", linewatch.View{TrackID: s.track}.Name(), check.Part)
 	}
 	views, err := readLastRun(check, verdicts, s.log)
+	if err == nil && s.views > 0 {
+		doubt = s.countViews(check, verdicts)
+	}
 	if err != nil || check.Defective != check.Rejected {
 		return nil, err
 	}
-	return s.checkIsLastRun(ctx, check, views, trace.Gaps), nil
+	if gap := s.checkGaps(trace.Gaps, views[0]); gap != nil || s.views > 0 {
+		return cmp.Or(gap, doubt), nil
+	}
+	return s.checkIsLastRun(ctx, check, views), nil
 }
 
-// checkIsLastRun doubts a right verdict that may be from an earlier run than the last.
-func (s *runSearch) checkIsLastRun(ctx context.Context, check *linewatch.Check, views []part.Other, gaps []part.Gap) error {
-	if err := s.checkGaps(gaps, views[0]); err != nil || views[0].Reject == check.Rejected {
-		return err
+// checkIsLastRun doubts a right verdict that may be from an earlier run than the last, on a line that has no views in the fleet file.
+func (s *runSearch) checkIsLastRun(ctx context.Context, check *linewatch.Check, views []part.Other) error {
+	if views[0].Reject == check.Rejected {
+		return nil
 	}
 	usual, err := s.usualViews(ctx, judged(views[0]))
 	if err != nil {
 		return err
 	}
+	const setting = `Give the line "cameras: {views: N}" in the fleet file, with the number of verdicts that a part has. Or wait that long, and run it once more`
 	if usual == 0 {
-		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s, the last is a pass, and no other part shows how many the line gives: "+
-			"wait that long, and run it once more, with two parts that the challenge does not name, one after the other", check.Part, len(views), viewsWithin)
+		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s, the last is a pass, and no other part shows how many the line gives. "+
+			setting+", with two parts that the challenge does not name, one after the other", check.Part, len(views), viewsWithin)
 	}
-	if !slices.ContainsFunc(views[:min(usual, len(views))], func(o part.Other) bool { return o.Reject }) {
-		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s where the line's parts have %d, and the last is a pass: wait that long, and run it once more while the line makes other parts. "+
+	reject := slices.IndexFunc(views, func(o part.Other) bool { return o.Reject })
+	if reject >= usual {
+		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s, and the last is a pass. That is a second run where the line's parts have %d, as they seem to, "+
+			"but kestrel cannot tell laps from cameras. "+setting+" while the line makes other parts. "+
 			"On an idle line, run it with two parts that the challenge does not name, one after the other, and after a tray of parts first wait %.0f minutes",
 			check.Part, len(views), viewsWithin, usual, sampleSpan.Minutes())
+	}
+	if judged(views[0]).Sub(judged(views[reject])) >= part.Together {
+		s.sampling.Lock()
+		defer s.sampling.Unlock()
+		s.assumed = append(s.assumed, check.Part)
 	}
 	return nil
 }
@@ -233,11 +251,15 @@ func readLastRun(check *linewatch.Check, verdicts []part.Other, log []linewatch.
 	}
 	check.Part, check.Judged = part.NormalID(last.ID), last.Time.UTC()
 	for i, view := range verdicts {
-		endedARun := !view.Time.Equal(last.Time) && slices.ContainsFunc(log, func(e linewatch.Entry) bool { return used(e, check.Part, view.Time) })
-		if endedARun || judged(last).Sub(judged(view)) >= viewsWithin {
+		if endedARun(log, check, view) || judged(last).Sub(judged(view)) >= viewsWithin {
 			return verdicts[:i], nil
 		}
 		check.Rejected = check.Rejected || view.Reject
 	}
 	return verdicts, nil
+}
+
+// endedARun reports whether an earlier verdict than the check's was the last of another challenge.
+func endedARun(log []linewatch.Entry, check *linewatch.Check, view part.Other) bool {
+	return !view.Time.Equal(check.Judged) && slices.ContainsFunc(log, func(e linewatch.Entry) bool { return used(e, check.Part, view.Time) })
 }

@@ -21,7 +21,7 @@ const (
 	Rest = part.Rest
 	rest = int64(Rest / time.Millisecond)
 	// maxViews is more than any model has of a part. An id with more verdicts is naming one part after another.
-	maxViews = 64
+	maxViews = fleet.MaxViews
 )
 
 // Store keeps the slots. Get returns nil for an unknown key, and its result need only last until the next call.
@@ -53,6 +53,8 @@ type Line struct {
 	Behind bool
 	// Complete says that every verdict so far has come, from the line's nodes and from the other agent. Place needs it.
 	Complete bool
+	// Cameras may say how many views a part has, and whether ids come round. Only if it does not, Laps decides.
+	Cameras fleet.Cameras
 	// Laps is what the line's verdicts have shown so far. Judge updates it.
 	Laps *Laps
 	// Stepped is by how much the plant's clock has been set forward in all. Less that, it is the steady clock, which never
@@ -134,11 +136,11 @@ func (v *view) addVerdict(judged verdict) (*Part, Use) {
 func (v *view) addView(p *Part, view verdict) Use {
 	v.change(p).add(view, v.id)
 	views := p.mostViews()
-	lapped := v.Laps.noteView(v.id, views, view.at)
+	v.Laps.noteView(v.id, views, view.at)
 	switch {
 	case p.overrun:
 		v.addAlone(view, p)
-	case lapped || views > maxViews || p.last-p.first > rest:
+	case v.hasLaps(p) || views > maxViews || p.last-p.first > rest:
 		v.split(p)
 	default:
 		return View

@@ -81,7 +81,7 @@ func (v *view) insert(e part.Entry) {
 		v.countUnmatched(&e, 1)
 		return
 	}
-	if !p.alone && v.Laps.tooMany(p.mostViews()) {
+	if !p.alone && v.hasLaps(p) {
 		v.split(p)
 		p = v.find(judged)
 	}

@@ -3,6 +3,7 @@ package join
 import (
 	"strings"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
 )
 
@@ -41,8 +42,8 @@ func (l *Laps) notePart(at int64, use Use) {
 	}
 }
 
-// noteView takes a part's further view, and reports whether that must be of another part.
-func (l *Laps) noteView(id string, views int, at int64) (lap bool) {
+// noteView takes a part's further view.
+func (l *Laps) noteView(id string, views int, at int64) {
 	if l.Excess < lapped && views > l.Usual+extraViews && at > l.Newest+part.Together.Milliseconds() && id != l.LastID {
 		l.Excess++
 		l.LastID = id
@@ -55,8 +56,26 @@ func (l *Laps) noteView(id string, views int, at int64) (lap bool) {
 			l.Peak, l.PeakID = views, strings.Clone(id)
 		}
 	}
-	return l.tooMany(views)
 }
 
 // tooMany reports whether the line's counter comes round too soon, and so many views must be of several parts.
 func (l *Laps) tooMany(views int) bool { return l.Excess == lapped && views > l.Usual }
+
+// hasLaps reports whether a part's verdicts are too many for one. They are not dealt out into runs of so many views: one lost
+// or resent frame would shift every later run, and give labels to the wrong parts.
+func (l *Line) hasLaps(p *Part) bool {
+	if !l.Cameras.HasViews() {
+		return l.Laps.tooMany(p.mostViews())
+	}
+	if !l.Cameras.IDsComeRound {
+		return false
+	}
+	views := map[fleet.ModelName]int{}
+	for _, v := range p.verdicts {
+		views[v.model]++
+		if views[v.model] > max(1, l.Cameras.ViewsOf(v.model)) {
+			return true
+		}
+	}
+	return false
+}

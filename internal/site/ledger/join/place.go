@@ -98,7 +98,7 @@ func (l *Line) PartOf(label part.Label) (int64, error) {
 func (v *view) partMeant(judged int64) (*Part, LabelDoubt) {
 	if judged == 0 {
 		switch p := v.latest(); {
-		case p != nil && v.unrested(p):
+		case v.Cameras.IDsComeRound, p != nil && v.unrested(p):
 			return nil, NoRest
 		case v.head.reused:
 			return nil, SeveralParts
@@ -119,7 +119,8 @@ func (v *view) partMeant(judged int64) (*Part, LabelDoubt) {
 	}
 }
 
-func (v *view) unrested(p *Part) bool { return p.overrun || v.Laps.tooMany(p.mostViews()) }
+// unrested also holds in the first lap of ids that are known to come round. The second would take an inexact label back.
+func (v *view) unrested(p *Part) bool { return p.overrun || v.Cameras.IDsComeRound || v.hasLaps(p) }
 
 // aMinute is how far out a label's time may be, if it is within Rest of two parts.
 const aMinute = int64(time.Minute / time.Millisecond)
