@@ -17,7 +17,7 @@ stage() {
       outcome=FAILED
       echo "$name" >>"$stage_logs/.failed"
     fi
-    echo "== $name $outcome in $((SECONDS - began)) s" >>"$stage_logs/$name"
+    echo "== $name $outcome in $((SECONDS - began)) s, from $began s to $SECONDS s" >>"$stage_logs/$name"
     flock "$stage_logs" cat "$stage_logs/$name"
   ) &
   if [ "$(nproc)" -lt 16 ]; then wait $!; fi

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"regexp"
+	"reflect"
 	"runtime"
 	"strings"
 	"syscall"
@@ -40,6 +40,8 @@ func Ran(t *testing.T, test func(*testing.T)) bool {
 	switch {
 	case current != nil:
 		return false
+	case !strings.Contains(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()+".", "."+t.Name()+"."):
+		t.Fatal("a test must pass itself, or another would run in its place")
 	case InChild():
 		inBubble(t, test)
 	default:
@@ -73,7 +75,7 @@ func runChild(name string) (string, error) {
 	}
 	defer os.RemoveAll(dir)
 	var output bytes.Buffer
-	cmd := exec.Command(binary, "-test.v", "-test.run=^"+strings.ReplaceAll(regexp.QuoteMeta(name), "/", "$/^")+"$")
+	cmd := exec.Command(binary, "-test.v", "-test.run=^"+name+"$")
 	// Without a PATH, nodes find no runner to start. More threads would only spin, since little happens at one instant.
 	cmd.Env = append(os.Environ(), childVariable+"=1", model.LabVariable+"=1", "TMPDIR="+dir, "PATH=", "GOMAXPROCS=1", "GOGC=400", "GODEBUG=tracebacklabels=1")
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &output, &output, &syscall.SysProcAttr{Setpgid: true}
