@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/wire"
 	"kestrel/internal/rpc"
 )
 
@@ -138,7 +139,7 @@ func (n *names) dial(ctx context.Context, network, address string) (net.Conn, er
 		return nil, err
 	}
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: lanKeepAlive}
-	conn, reached, err := rpc.DialFirst(ctx, dialer.DialContext, network, addresses)
+	conn, reached, err := rpc.DialFirst(ctx, wire.Dialer(&dialer), network, addresses)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +158,7 @@ func (m *Machine) Listen(ctx context.Context, address string) (net.Listener, err
 	slices.SortStableFunc(addresses, func(a, b string) int { return strings.Count(a, "[") - strings.Count(b, "[") })
 	var listener net.Listener
 	for _, at := range addresses {
-		if listener, err = net.Listen("tcp", at); err == nil {
+		if listener, err = wire.Listen(at); err == nil {
 			m.names.tried(dialled{address, at}, true)
 		}
 		if !errors.Is(err, syscall.EADDRNOTAVAIL) {

@@ -36,7 +36,7 @@ const (
 
 // marker is what an agent has last told the nodes. Its lock is held during calls.
 type marker struct {
-	sync.Mutex
+	clock.Mutex
 	// last has no Serial until the nodes have said which comes next.
 	last  reference.Mark
 	nodes int
