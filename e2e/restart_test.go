@@ -56,3 +56,20 @@ func TestStatusAndListsShowBuilds(t *testing.T) {
 		t.Errorf("status does not count the builds:\n%s", out)
 	}
 }
+
+func TestSIGHUPEndsNoMachine(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}]}]\n"})
+	told := map[string]int{}
+	for _, name := range []string{"hq/1", "p01/site/1", "p01/l01/n1", "p01/l01/n2"} {
+		told[name] = r.process(name).PID
+		must(t, syscall.Kill(told[name], syscall.SIGHUP))
+	}
+	r.publish("v2", goodModel)
+	r.trial("v2")
+	r.awaitWhole()
+	for name, pid := range told {
+		if p := r.process(name); p.PID != pid || p.State != keeper.Running {
+			t.Errorf("%s has ended", name)
+		}
+	}
+}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -68,6 +70,8 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 			}
 			defer logs.Start(a.stderr, a.wantsJSON(), level)()
 			slog.Info("starting", "role", role, "build", build.Version(), "config", path)
+			// A rotation of logs or a closed terminal sends this to all of a line's nodes at once.
+			signal.Ignore(syscall.SIGHUP)
 			ctx := cmd.Context()
 			if role == string(pki.Node) {
 				ctx = context.WithoutCancel(ctx) // a node chooses its own moment

@@ -13,7 +13,11 @@ import (
 	"kestrel/internal/timing"
 )
 
+// lookupPatience outlasts a resolver that gives each of two silent name servers 5 s, twice.
+const lookupPatience = 21 * time.Second
+
 var (
+	errNoAddress    = errors.New("no name server answers")
 	errNoConnection = errors.New("no connection")
 	errNoAnswer     = errors.New("no answer")
 )
@@ -32,7 +36,7 @@ func WithPatience(ctx context.Context, work time.Duration) (context.Context, con
 	progressed := func(limit time.Duration, next error) {
 		mu.Lock()
 		defer mu.Unlock()
-		if errors.Is(cause, errNoConnection) && ctx.Err() == nil {
+		if !errors.Is(cause, errNoAnswer) && ctx.Err() == nil {
 			timer.Reset(limit)
 			cause = next
 		}
@@ -44,6 +48,7 @@ func WithPatience(ctx context.Context, work time.Duration) (context.Context, con
 		}
 	}
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart:          func(httptrace.DNSStartInfo) { progressed(lookupPatience, errNoAddress) },
 		DNSDone:           func(info httptrace.DNSDoneInfo) { stepEnded(info.Err) },
 		ConnectDone:       func(_, _ string, err error) { stepEnded(err) },
 		TLSHandshakeStart: func() { stepEnded(nil) }, // a proxy has opened its tunnel

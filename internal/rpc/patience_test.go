@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http/httptrace"
 	"strings"
 	"testing"
@@ -74,4 +75,41 @@ func TestAskInTurn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALookupGetsTheResolversOwnTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := WithPatience(t.Context(), time.Minute)
+		defer cancel()
+		silent := func(ctx context.Context, _ string) ([]string, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		go func() { _, _ = byName(silent, nil)(ctx, "tcp", "hq.example:7400") }()
+		if time.Sleep(2 * timing.Reply); ctx.Err() != nil {
+			t.Fatal("it has not waited for the third name server")
+		}
+		if <-ctx.Done(); !errors.Is(context.Cause(ctx), errNoAddress) {
+			t.Errorf("it blames %v", context.Cause(ctx))
+		}
+	})
+}
+
+func TestADeadAddressOfANameCostsOnlyAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lookup := func(context.Context, string) ([]string, error) { return []string{"192.0.2.1", "192.0.2.2"}, nil }
+		dial := byName(lookup, func(ctx context.Context, _, addr string) (net.Conn, error) {
+			if addr == "192.0.2.1:7401" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			conn, _ := net.Pipe()
+			return conn, nil
+		})
+		ctx, cancel := WithPatience(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := dial(ctx, "tcp", "agent.plant.example:7401"); err != nil {
+			t.Error(err)
+		}
+	})
 }

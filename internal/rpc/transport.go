@@ -60,7 +60,7 @@ func newTransport(config *tls.Config, proxy *url.URL) *http.Transport {
 		IdleConnTimeout:     3 * MaxPollWait,
 		DisableCompression:  true,
 	}
-	route(transport, proxy, wire.Dialer(&net.Dialer{Timeout: connectTimeout}))
+	route(transport, proxy, byName(net.DefaultResolver.LookupHost, wire.Dialer(&net.Dialer{Timeout: connectTimeout})))
 	return transport
 }
 

@@ -89,7 +89,7 @@ func (r *Report) unlistedAgents(ctx context.Context, g group, answers []answer) 
 	if len(g.addrs) >= pki.MaxAgents || answers[0].err != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := rpc.WithPatience(ctx, patience-timing.MaxRoundTrip)
 	defer cancel()
 	client := rpc.NewBulkClient(g.tls, g.proxy)
 	defer client.CloseIdleConnections()
@@ -147,7 +147,7 @@ func (g group) advise(err error) string {
 	case errors.Is(err, pki.ErrStranger):
 		return "check the address, and that nothing on the way opens TLS connections to inspect them"
 	case unknownHost:
-		return "check the host name, or give an IP address"
+		return "check the host name and the name servers, or give an IP address"
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return fmt.Sprintf("nothing listens there: start 'kestrel %s' on that machine, or correct the port", g.role)
 	case g.proxy != nil:
