@@ -333,7 +333,7 @@ func (h *hearing) alerts(u *unit) (alerts []string) {
 		say("the old version cannot score about %d reference images of %s, so they are left out: import the bytes that a station sends", c.Unreadable, u.scope)
 	}
 	if u.line.BadFrames {
-		say("the frames of %s have raised an alarm, and parts whose frames cannot show a defect do not count: check its cameras", u.scope)
+		say("the frames of %s have raised an alarm, and its parts do not count until that ends: repair its camera, or accept the change", u.scope)
 	}
 	if u.level == plantLevel && new(sumOf(&u.recent.Tally)).onlyFinds() {
 		say("no reject of %s is labelled good, and many have no label, so its counts prove little: label the parts found good too", u.scope)

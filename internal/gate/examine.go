@@ -3,8 +3,8 @@ package gate
 import (
 	"cmp"
 	"fmt"
-	"math"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -22,7 +22,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 	if u.now.Counts.Total().Judged == 0 && !u.queued {
 		f.Lacks = "has not judged a part with the candidate yet"
 	}
-	var defects float64
+	var defects int64
 	for _, r := range h.rules {
 		if !h.applies(r.Criterion, u, labelled) {
 			continue
@@ -35,7 +35,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 		}
 		missing := 0
 		if r.ofRecall() {
-			defects = max(defects, t.defects())
+			defects = max(defects, r.defectsIn(&u.recent.Counts))
 			missing = t.missing(r)
 		}
 		f.Missing = max(f.Missing, missing)
@@ -46,12 +46,9 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 			}
 		}
 	}
-	defects = min(defects, float64(f.LabelledDefects))
-	if short := float64(h.Criteria.MinLabelledDefects) - defects; short > 0 && labelled && u.level == fleetLevel {
-		// Levelling makes a label count for less than one, and will do so for the labels to come.
-		f.Missing = max(f.Missing, int(min(mostLabels, math.Ceil(short*max(1, float64(f.LabelledDefects)/max(1, defects))))))
-		f.Lacks = cmp.Or(f.Lacks, fmt.Sprintf("has %.0f of the %d labelled defects that min_labelled_defects asks for",
-			math.Floor(defects), h.Criteria.MinLabelledDefects))
+	if short := h.Criteria.MinLabelledDefects - int(defects); short > 0 && labelled && u.level == fleetLevel {
+		f.Missing = max(f.Missing, min(mostLabels, short))
+		f.Lacks = cmp.Or(f.Lacks, fmt.Sprintf("has %d of the %d labelled defects that min_labelled_defects asks for", defects, h.Criteria.MinLabelledDefects))
 	}
 	f.Passed = f.Lacks == ""
 	if !f.Passed && u.unheard {
@@ -138,12 +135,13 @@ func (h *hearing) try(r Rule, u *unit) trial {
 	return t
 }
 
-// defects returns how many labelled defects a trial of recall rests on.
-func (t *trial) defects() float64 {
-	if t.Criterion == SplitDrop {
-		return t.balance.favour
+// defectsIn counts the labelled defects that bear on a rule of recall. Each counts as one: it is for the rule's test to
+// allow for uneven labelling.
+func (r Rule) defectsIn(c *health.Counts) int64 {
+	if r.Criterion == RecallDrop {
+		return c.Both.Defective + c.OnlyIncumbent.Defective + c.OnlyCandidate.Defective
 	}
-	return t.balance.base()
+	return c.Total().Defective
 }
 
 // ofRecall reports whether the rule's evidence is labelled defects.

@@ -13,8 +13,9 @@ func (n *node) mark(j *job, given *opinion, duty swap.Duty) {
 	r := &j.record
 	blind, alarmed := n.blind(j, given), !j.trial && n.counter(j.model).Alarmed()
 	r.Reinspect = n.verdictInDoubt(j, given) || blind || alarmed && !given.Reject || !n.trusted(j, given, duty)
-	// What a version makes of a blank frame is no fault of its own. A poor frame is a fair test only if both versions get it.
-	r.Untrusted = j.duty.Newer != "" && (blind || (alarmed || j.doubtfulFrame) && j.second == nil)
+	// What a version makes of a failed camera's frames is no fault of its own. A doubtful frame is usually sound, and so is
+	// a fair test if both versions get it.
+	r.Untrusted = j.duty.Newer != "" && (blind || alarmed || j.doubtfulFrame && j.second == nil)
 	for _, other := range j.opinions {
 		if other == given || other.slot.version != duty.Second || !other.ended() || other.err != nil && !other.failedOnContent() {
 			continue

@@ -139,15 +139,14 @@ func TestTheCapAppliesOnlyWhereTheDutySaysSoAndSparesTheClearestRejects(t *testi
 	}
 }
 
-func TestAPassIsMarkedDuringAnAlarmOnFramesAndIsNoEvidenceWithoutASecondOpinion(t *testing.T) {
+func TestAPassIsMarkedDuringAnAlarmOnFramesAndNoPartIsEvidenceThen(t *testing.T) {
 	for _, c := range []struct {
 		sign                             health.Sign
 		reject, alone, marked, untrusted bool
 	}{
-		{sign: health.FramesFaded, marked: true},
-		{sign: health.FramesFaded, reject: true},
-		{sign: health.FramesFaded, alone: true, marked: true, untrusted: true},
-		{sign: health.FramesFaded, alone: true, reject: true, untrusted: true},
+		{sign: health.FramesFaded, marked: true, untrusted: true},
+		{sign: health.FramesFaded, reject: true, untrusted: true},
+		{sign: health.FramesBlack, alone: true, marked: true, untrusted: true},
 		{sign: health.RejectsFell, alone: true},
 	} {
 		n, j := judging(t, swap.Duty{Version: "v2", Second: "v1", Newer: "v2"})

@@ -16,7 +16,7 @@ const Format = 1
 const RollbackPromise = 5 * time.Minute
 
 // DefaultMaxReinspect is the share of a line's parts that a replaced version may send to re-inspection.
-const DefaultMaxReinspect = 0.005
+const DefaultMaxReinspect = 0.01
 
 // Plan is one plant's whole desired state at an epoch. It is never changed once made.
 type Plan struct {

@@ -120,7 +120,7 @@ func TestGateCancelsTheWayBackAndWithdrawsNothing(t *testing.T) {
 }
 
 func TestTheReinspectCapReachesThePlanAndOutlivesThePromotion(t *testing.T) {
-	for setting, want := range map[string]float64{"": 0.005, "max_reinspect_share: 2%": 0.02, "max_reinspect_share: off": 1} {
+	for setting, want := range map[string]float64{"": 0.01, "max_reinspect_share: 2%": 0.02, "max_reinspect_share: off": 1} {
 		s := commit(t, founded(t, grid(1, 1)), start(t, "version: v2\nwaves: [{on: [p1]}]\n"+setting))
 		s = commit(t, s, judgement(s, "v2", gate.Advance))
 		if good := s.Plan("p1").Lines[0].Good[0]; good.Version != "v2" || good.MaxReinspect() != want {

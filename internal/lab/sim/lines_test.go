@@ -216,7 +216,7 @@ func (s *shop) restart(emptyDisks bool) {
 func (s *shop) wantSecond(v plan.Version) {
 	s.runFor(20 * time.Second)
 	for _, n := range s.line {
-		if d := n.orders.Duties[""]; d.Second != v || v != "" && d.ReinspectCap != 0.005 {
+		if d := n.orders.Duties[""]; d.Second != v || v != "" && d.ReinspectCap != 0.01 {
 			s.fail("%s asks %q for a second opinion with a cap of %v, want %q", n.ID, d.Second, d.ReinspectCap, v)
 		}
 	}
