@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/platform/build"
 )
 
 func (r *rig) fleetLevel() int {
@@ -33,6 +35,14 @@ func TestANewFleetStartsAtLevel1WhoseLogAndBackupTheLastReleaseRefuses(t *testin
 	if level := r.fleetLevel(); level != 1 {
 		t.Fatalf("the fleet is at level %d", level)
 	}
+	r.await(func() error {
+		for _, m := range decode[[]api.Machine](r.run("machine", "list", "-o", "json")) {
+			if m.Level != build.Level {
+				return fmt.Errorf("%s reports level %d", m.Name, m.Level)
+			}
+		}
+		return nil
+	})
 	backup := filepath.Join(t.TempDir(), "hq.tar")
 	r.run("hq", "backup", backup)
 	r.run("hq", "verify", backup)

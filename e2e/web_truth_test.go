@@ -140,6 +140,12 @@ func TestAHoldThatOutlastsItsRolloutIsShownWithItsOwnDate(t *testing.T) {
 	b.look("held-after-a-cancel")
 	b.reloadsUntil(room+"/start/v2", "#warnings", "still held on "+string(held.Scope), "rejects")
 	r.run("model", "list").says("held on " + string(held.Scope))
+
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+neverPassingGate), "--reason", "another look")
+	r.awaitAnyHold()
+	if again := r.view().Holds[0]; !again.Since.Equal(held.Since) {
+		t.Errorf("the hold of %s is dated %s", held.Since, again.Since)
+	}
 }
 
 func TestALineThatWaitsForAnotherPlantsHoldSaysSoAndSoDoesALift(t *testing.T) {
@@ -165,6 +171,8 @@ func TestALineThatWaitsForAnotherPlantsHoldSaysSoAndSoDoesALift(t *testing.T) {
 		t.Errorf("the lift promises too much: %s", page)
 	}
 	b.look("lift-beside-another-hold")
+	b.open(room + "/plants/p03")
+	b.sees("#lines .node", "waits because the version is held on other lines")
 }
 
 func holdsIn(s api.FleetView, plant string) (holds []api.Hold) {

@@ -12,6 +12,8 @@ type Machine struct {
 	Revoked time.Time `json:"revoked,omitzero"`
 	// Build is the version of kestrel that it last reported. It is empty if HQ's leader has not heard it.
 	Build string `json:"build,omitempty"`
+	// Level is that of the build. A node's is known only through an agent of level 1 or later.
+	Level int `json:"level,omitempty"`
 	// InFleet is false once the fleet file has no place for it.
 	InFleet bool `json:"in_fleet"`
 }

@@ -27,6 +27,7 @@ const (
 	WaitingForWindow   Cause = "waiting_for_window"
 	WaitingForResume   Cause = "waiting_for_resume"
 	WaitingForUnfreeze Cause = "waiting_for_unfreeze"
+	WaitingForLift     Cause = "waiting_for_lift"
 	NoTakenVersion     Cause = "no_taken_version"
 	Held               Cause = "held"
 	NoFreeSlot         Cause = "no_free_slot"
@@ -67,6 +68,7 @@ var words = map[Cause]string{
 	WaitingForWindow:   "waits for its plant's next change window",
 	WaitingForResume:   "waits because the rollout is paused: kestrel rollout resume",
 	WaitingForUnfreeze: "waits because the fleet is frozen: kestrel fleet unfreeze",
+	WaitingForLift:     "waits because the version is held on other lines, and its wave waits for the end of that hold",
 	NoTakenVersion:     "marks every verdict, because its line has no version left that it has taken",
 	Held:               "marks every verdict, because its version is held and its line has no earlier one",
 	NoFreeSlot:         "has no slot for the model, since names in use fill them all",
@@ -87,5 +89,5 @@ func (c Cause) Words() string { return words[c] }
 
 // AwaitsLease reports whether the node is ready for a version, and lacks only HQ's lease.
 func (c Cause) AwaitsLease() bool {
-	return c == Unconfirmed || c == WaitingForWindow || c == WaitingForResume || c == WaitingForUnfreeze
+	return c == Unconfirmed || c == WaitingForWindow || c == WaitingForResume || c == WaitingForUnfreeze || c == WaitingForLift
 }

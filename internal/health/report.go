@@ -63,6 +63,8 @@ type Agent struct {
 	// Boot is random for each start of the agent.
 	Boot  uint64 `json:"boot,omitempty"`
 	Build Build  `json:"build,omitempty"`
+	// Level is its build.Level.
+	Level int `json:"level,omitempty"`
 	// Saved is the highest epoch that it knows to be on a disk of the plant.
 	Saved plan.Epoch `json:"saved,omitempty"`
 	// FallsBackTo is the epoch on its own disk, while a restart would have it trust other tokens or machines than it does now.
@@ -139,6 +141,8 @@ type Node struct {
 	Build    Build      `json:"build,omitempty"`
 	Runners  Runners    `json:"runners,omitempty"`
 	JPEG     JPEG       `json:"jpeg,omitempty"`
+	// Level is its build.Level. An agent of level 0 drops it.
+	Level int `json:"level,omitempty"`
 	// Tracks has, by name, the further model names that the node has loaded or is asked for. All others are parked.
 	Tracks []Track `json:"tracks,omitempty"`
 	// ServesNames is as the agent's.

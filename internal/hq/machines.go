@@ -27,7 +27,7 @@ func (r rest) machineCalls() {
 			list := listMachines(r.machine.state(), scope)
 			return lookNow(ctx, r.server, func(t *tracker.Tracker, _ *rollout.State, _ time.Duration) ([]api.Machine, error) {
 				for i := range list {
-					list[i].Build = t.Build(list[i].Name)
+					list[i].Build, list[i].Level = t.Build(list[i].Name)
 				}
 				return list, nil
 			})

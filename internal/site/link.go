@@ -180,6 +180,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 		headStart = leaderPatience + s.rules.RoundTrip()
 	})
 	e.Report.Agent.ClockUnix, e.Report.Agent.Build = time.Now().Unix(), health.Build(build.Version())
+	e.Report.Agent.Level = build.Level
 	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledgerStatus(), s.ledger.Witness()
 	s.reportAlarms(&e.Report.Agent)
 	e.Report.Agent.Lifts = s.ledger.Lifts()

@@ -248,12 +248,13 @@ func (s *State) HeldRelease(h plan.HoldRecord) plan.Release {
 	return newest
 }
 
-// HeldSince returns when a hold was recorded or, if that is later, when the held version's running rollout started.
-func (s *State) HeldSince(h plan.HoldRecord, v plan.Version) time.Time {
+// HeldSince returns when a hold was recorded, and since when labels could decide it. That is later if the held version's
+// running rollout started after the hold.
+func (s *State) HeldSince(h plan.HoldRecord, v plan.Version) (began, counted time.Time) {
 	if r := s.Rollouts[v]; r != nil && r.Phase.Active() {
-		return s.timeOf(max(h.Began, r.Since))
+		return s.timeOf(h.Began), s.timeOf(max(h.Began, r.Since))
 	}
-	return s.timeOf(h.Began)
+	return s.timeOf(h.Began), s.timeOf(h.Began)
 }
 
 // addHolds gives a plan the holds that bear on its plant. An alarm's stays however old its release, since a plant's own

@@ -80,7 +80,7 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 func (t *Tracker) standingHolds(s *rollout.State, now time.Duration) (all []api.Hold) {
 	for _, h := range s.Standing() {
 		held := s.HeldRelease(h)
-		since := s.HeldSince(h, held.Version)
+		since, counted := s.HeldSince(h, held.Version)
 		age := max(0, t.wall(now).Sub(since))
 		row := api.Hold{Version: held.Version, Since: since, Age: seconds(age), Routine: h.Ground == plan.GroundUntried}
 		row.Scope, row.Reason = h.Scope, fmt.Sprintf("%s %s, so the version before it serves", held.Version, h.Ground.Words(h.Class))
@@ -94,7 +94,7 @@ func (t *Tracker) standingHolds(s *rollout.State, now time.Duration) (all []api.
 			row.NeedsPerson = true
 			row.Reason += fmt.Sprintf("; but the hold is ignored on %s, whose verdicts are NOT marked: upgrade those nodes, or roll back", prose.Some(nodes))
 		}
-		if why := t.undecided(s, h, held, age, now); why != "" {
+		if why := t.undecided(s, h, held, t.wall(now).Sub(counted), now); why != "" {
 			row.NeedsPerson = true
 			row.Reason += fmt.Sprintf("; %s, or run 'kestrel rollback %s' or 'kestrel rollout lift'", why, held.Version)
 		}
@@ -114,7 +114,7 @@ func onlyHeld(s *rollout.State, h plan.HoldRecord) (lines []fleet.LineID) {
 	return lines
 }
 
-// undecided says why a hold of that age needs a person, or returns "".
+// undecided says why a hold that labels have had so long to decide needs a person, or returns "".
 func (t *Tracker) undecided(s *rollout.State, h plan.HoldRecord, held plan.Release, age, now time.Duration) string {
 	const day = 24 * time.Hour
 	routine, plant := h.Ground == plan.GroundUntried, s.Fleet.Plant(fleet.LineID(h.Scope).Plant())

@@ -129,7 +129,11 @@ func (t *Tracker) closedToWave(s *rollout.State, r *rollout.Rollout, line fleet.
 	if cause := paused(r, closed); cause != "" || t.laterAlarm(s, r, line, now) == nil {
 		return cause
 	}
-	return health.Unconfirmed
+	// An agent of level 0 would drop the cause from its nodes' reports, and the gate would not see that the line is kept back.
+	if slices.ContainsFunc(t.plant(line.Plant()).agents, func(g *agent) bool { return g.Level < 1 }) {
+		return health.Unconfirmed
+	}
+	return health.WaitingForLift
 }
 
 func (t *Tracker) stopsOffer(s *rollout.State, line fleet.LineID, v plan.Version) bool {

@@ -46,7 +46,7 @@ func NewSurvey() *Survey {
 // Describe adds the node's software to its report. It touches no disk, since a rollback's confirmation waits for it.
 func (s *Survey) Describe(report *health.Node) {
 	found := s.installed.Load()
-	report.Build = health.Build(build.Version())
+	report.Build, report.Level = health.Build(build.Version()), build.Level
 	report.Runners = found.runners
 	switch {
 	case found.jpegHelper:

@@ -37,7 +37,7 @@ func (a *Agent) clean(line fleet.Line, r health.Node, counted health.Beacon) hea
 		}
 	}
 	if r.Build.Valid() && r.Runners.Valid() {
-		c.Build, c.Runners = r.Build, r.Runners
+		c.Build, c.Runners, c.Level = r.Build, r.Runners, r.Level
 	}
 	if r.JPEG == health.JPEGReady || r.JPEG == health.JPEGMissing || r.JPEG == health.JPEGNeeded {
 		c.JPEG = r.JPEG
