@@ -143,14 +143,8 @@ type Release struct {
 	ReferenceDoubtCleared bool `json:"doubt_cleared,omitempty"`
 	// LossAccepted says of a line's good version or candidate that a person has waived a loss that its master images prove.
 	LossAccepted bool `json:"loss_accepted,omitempty"`
-	// Passed says that the line has not taken it: see Releases.
-	Passed bool `json:"passed_over,omitempty"`
-	// Missed goes with Passed, and keeps release 3 from moving forward to it. That release also set each alone.
-	Missed bool `json:"missed,omitempty"`
-	// Untried goes with Passed, and says that the track has not run since before the rollout. It is no offer until it does.
-	Untried bool `json:"untried,omitempty"`
-	// Chosen says that a rollback has named it, so that nodes move to it without HQ's lease.
-	Chosen bool `json:"chosen,omitempty"`
+	// storedStage gives it Stage.
+	storedStage
 	// Lifted is the epoch that lifted a hold of this taken release, until HQ has heard that the line is back on it.
 	Lifted Epoch `json:"lifted,omitempty"`
 	// Basis says how the line came by it, if no gate tested it there. Only HQ's state has this, and no plan.

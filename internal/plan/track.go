@@ -63,15 +63,6 @@ const StockedTaken = 3
 // track has served it on HQ's lease, or a person has chosen it for the track.
 type Releases []Release
 
-// Taken reports whether the release is more than passed.
-func (r Release) Taken() bool { return !r.Passed && !r.Missed }
-
-// WithTaken returns the release as a taken one, or as one that has only passed.
-func (r Release) WithTaken(taken bool) Release {
-	r.Passed, r.Missed = !taken, !taken
-	return r
-}
-
 // Head returns the newest taken release, which the track runs, or the zero Release.
 func (rs Releases) Head() Release {
 	if i := slices.IndexFunc(rs, Release.Taken); i >= 0 {

@@ -36,12 +36,19 @@ func (s *State) converted(line fleet.Line, runs plan.Version) []plan.Release {
 	releases := slices.Clone(s.Good[""][line.ID])
 	reached := max(0, slices.IndexFunc(releases, named(runs)))
 	for i, r := range releases {
+		stage := r.Stage()
 		if brought := s.Rollouts[r.Version]; brought != nil && sameRun(brought.Release, r) {
 			r.Floor = brought.Spec.Gate.SoleFloor()
-		} else if r.Unwatched {
-			r.Chosen = true
+		} else if r.Unwatched && stage != plan.Passed {
+			stage = plan.Chosen
 		}
-		releases[i] = r.WithTaken(!r.Passed && (i == reached || i > reached && !r.Missed || r.Chosen))
+		switch {
+		case stage == plan.Unrecorded && i == reached:
+			stage = plan.Taken
+		case stage == plan.Unrecorded, stage == plan.Taken && i < reached:
+			stage = plan.Passed
+		}
+		releases[i] = r.At(stage)
 	}
 	if i := slices.IndexFunc(releases, plan.Release.Taken); i >= 0 {
 		return s.withTaken(line, releases, releases[i])

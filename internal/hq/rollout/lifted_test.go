@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 // liftedV3 has a line that a hold of v3 has sent to v2, and that has not returned since the lift.
@@ -15,7 +16,7 @@ func liftedV3(t *testing.T) *State {
 
 func TestRollbackToMovesALineThatHasNotReturnedFromAHold(t *testing.T) {
 	s := answers(t, liftedV3(t), Rollback{Version: "v2", To: "v3"}, "will serve v1 until v3 has loaded")
-	if head := s.Releases(fleet.TrackID{Line: "p1/l1"}).Head(); head.Version != "v3" || !head.Chosen || head.AwaitsTake() {
+	if head := s.Releases(fleet.TrackID{Line: "p1/l1"}).Head(); head.Version != "v3" || head.Stage() != plan.Chosen || head.AwaitsTake() {
 		t.Errorf("the line needs HQ's word to serve %+v", head)
 	}
 }

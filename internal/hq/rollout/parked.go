@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-// A track that is not running can give a gate no evidence, so no wave takes it. The promotion gives it an untried release,
+// A track that is not running can give a gate no evidence, so no wave takes it. The promotion gives it a parked release,
 // which becomes an offer, held in shadow, once the track runs again.
 
 // parkedPlace lies after every wave, and after the promotion.
@@ -83,7 +83,7 @@ func hasSecondSlot(line fleet.Line) bool {
 	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !n.OneSlot })
 }
 
-// Wake offers an untried target to tracks that are running again. It records no basis, so they begin in shadow.
+// Wake offers a parked target to tracks that are running again. It records no basis, so they begin in shadow.
 type Wake struct {
 	Release plan.Release
 	Lines   []fleet.LineID
@@ -96,9 +96,9 @@ func (c Wake) decide(d *draft) error { //nolint:unparam // Command needs the res
 		if !slices.Contains(c.Lines, line.ID) {
 			return releases
 		}
-		if target := d.Target(model.On(line.ID)); target.Untried && target.Same(c.Release) {
+		if target := d.Target(model.On(line.ID)); target.Stage() == plan.Parked && target.Same(c.Release) {
 			releases, woken = slices.Clone(releases), append(woken, line.ID)
-			releases[slices.IndexFunc(releases, target.Same)].Untried = false
+			releases[slices.IndexFunc(releases, target.Same)] = target.At(plan.Passed)
 		}
 		return releases
 	})

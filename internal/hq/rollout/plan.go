@@ -111,7 +111,7 @@ func (s *State) recent(line fleet.LineID, good []plan.Release) []plan.Release {
 // addLateOffer offers a track that has no candidate the target that it has yet to take.
 func (s *State) addLateOffer(p *plan.Plan, line fleet.LineID, t *plan.Track) {
 	target, due := s.LateOffer(t.Model.On(line))
-	if target.Untried && t.Candidate == nil {
+	if target.Stage() == plan.Parked && t.Candidate == nil {
 		t.Prefetch = cmp.Or(t.Prefetch, target.Version)
 	}
 	if !due || t.Candidate != nil {

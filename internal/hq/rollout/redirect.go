@@ -84,7 +84,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	// interim is what each moved line falls back to by itself.
 	interim := map[fleet.LineID]plan.Version{}
 	hasFiles := func(r plan.Release) bool { return d.SameFiles(r.Version, to) }
-	untried := func(r plan.Release) bool { return hasFiles(r) && r.Untried }
+	untried := func(r plan.Release) bool { return hasFiles(r) && r.Stage() == plan.Parked }
 	trusted := d.Models[to].Proven && !d.Models[to].Stopgap
 	others, ofTo := d.otherLines(to), d.layout(&Rollout{Release: plan.Release{Version: to}, Spec: Spec{Version: to}})
 	for l := range d.Fleet.Lines(fleet.Everything) {
@@ -176,7 +176,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 func (d *draft) standIn(v plan.Version, since plan.Epoch, lines map[fleet.LineID]bool) (held []fleet.LineID) {
 	was := d.Models[v]
 	// The operator has chosen it over the versions in between, so it is not compared with them.
-	held = d.addRelease(plan.Release{Version: v, Since: since, Unwatched: true, Chosen: true}, in(lines))
+	held = d.addRelease(plan.Release{Version: v, Since: since, Unwatched: true}.At(plan.Chosen), in(lines))
 	if len(held) < len(lines) {
 		m := d.Models[v]
 		m.Stopgap = !was.Proven || was.Stopgap

@@ -47,7 +47,7 @@ func TestRollbackToListsTheLinesThatLeaveAndDoNotGetItsVersion(t *testing.T) {
 func TestRollbackToSparesARestingProductThatHasNotTriedTheVersion(t *testing.T) {
 	s := shipWithout(t, shipWithout(t, founded(t, grid(1, 2)), "v2", "p1/l2"), "v3", "p1/l2")
 	for i := range 2 {
-		s.Good[""]["p1/l2"][i].Untried = true // as on a line that made another product
+		s.Good[""]["p1/l2"][i] = s.Good[""]["p1/l2"][i].At(plan.Parked) // as on a line that made another product
 	}
 	wantServes(t, answers(t, s, Rollback{Version: "v3", To: "v2"}, "p1/l2 will serve v1, not v2: it must first show"), "v1", "p1/l2")
 }

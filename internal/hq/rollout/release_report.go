@@ -59,7 +59,7 @@ func basisOf(r plan.Release) plan.Basis {
 	switch {
 	case r.Basis != plan.NoBasis:
 		return r.Basis
-	case r.Chosen:
+	case r.Stage() == plan.Chosen:
 		return plan.NamedByRollback
 	case r.Since == oldest:
 		return plan.Initial

@@ -65,7 +65,7 @@ func (s *State) fits(v plan.Version, id fleet.LineID) bool {
 // and so a person must choose.
 func (s *State) LateOffer(track fleet.TrackID) (plan.Release, bool) {
 	target := s.Target(track)
-	return target, !target.Taken() && !target.Untried && s.Releases(track).Head().Version != ""
+	return target, !target.Taken() && target.Stage() != plan.Parked && s.Releases(track).Head().Version != ""
 }
 
 // addRelease gives the chosen lines a new release, passed or taken. A taken one is to serve at once, with no gate.
@@ -93,7 +93,7 @@ func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) (held
 		kept := d.withoutWithdrawn(old, func(v plan.Version) bool { return d.IsWithdrawn(v) || d.WithdrawnIn(line.ID.Plant(), v) })
 		kept = without(kept, func(old plan.Release) bool { return old.Version == r.Version && !old.Taken() })
 		r := r
-		if i := slices.IndexFunc(kept, named(r.Version)); i >= 0 && r.Chosen { // the line returns to it on its old basis
+		if i := slices.IndexFunc(kept, named(r.Version)); i >= 0 && r.Stage() == plan.Chosen { // the line returns to it on its old basis
 			r.Basis = cmp.Or(basisOf(kept[i]), plan.HasFiles)
 		}
 		releases := slices.SortedStableFunc(slices.Values(append([]plan.Release{r}, kept...)), func(a, b plan.Release) int { return cmp.Compare(b.Since, a.Since) })

@@ -66,7 +66,7 @@ func TestALineWithoutAHeadIsOfferedNothingUntilAPersonChooses(t *testing.T) {
 	wantTrack(t, s, "p1/l1", "(v2)")
 	wantTrack(t, commit(t, s, startOn(t, "v2", "p1/l1")), "p1/l1", "(v2) offers v2")
 	s = says(t, s, Rollback{Version: "v1", To: "v2"}, nil, "had not taken v2")
-	if wantTrack(t, s, "p1/l1", "v2"); !s.Good[""]["p1/l1"][0].Chosen {
+	if wantTrack(t, s, "p1/l1", "v2"); s.Good[""]["p1/l1"][0].Stage() != plan.Chosen {
 		t.Error("its nodes would wait for HQ's word")
 	}
 }
@@ -122,8 +122,8 @@ func TestLinesOfRelease3AreConvertedWithoutAChangeOfVersion(t *testing.T) {
 	}{
 		"v4 v3 v2 v1":               {"v4", func([]plan.Release) {}},
 		"(v4) (v3) v2 v1 offers v4": {"v2", func([]plan.Release) {}},
-		"v4 (v3) v2 v1":             {"v4", func(good []plan.Release) { good[0].Missed, good[1].Passed = true, true }},
-		"(v4) v3 v2 v1 offers v4":   {"v3", func(good []plan.Release) { good[0].Missed = true }},
+		"v4 (v3) v2 v1":             {"v4", func(good []plan.Release) { good[0].StoredMissed, good[1].StoredPassed = true, true }},
+		"(v4) v3 v2 v1 offers v4":   {"v3", func(good []plan.Release) { good[0].StoredMissed = true }},
 		"v4 (v3) (v2) v1":           {"v1", func(good []plan.Release) { good[0].Since, good[0].Unwatched = good[0].Since+1, true }},
 	} {
 		s := *shipped

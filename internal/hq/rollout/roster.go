@@ -207,10 +207,15 @@ func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best pla
 		if s.HeldOn(neighbour, best[i]) && !s.HeldOn(newcomer.ID, best[i]) && s.StandingOf(model.On(neighbour)).LastResort != fence.Held {
 			best[i] = best[i].WithTaken(false)
 		}
-		best[i].Untried = !best[i].Taken() && s.canShadow(newcomer, best[i])
-		best[i].Basis = plan.Inherited
-		if best[i].Untried {
+		switch {
+		case best[i].Taken():
+			best[i].Basis = plan.Inherited
+		case s.canShadow(newcomer, best[i]):
+			best[i] = best[i].At(plan.Parked)
 			best[i].Basis = plan.NoBasis
+		default:
+			best[i] = best[i].At(plan.Passed)
+			best[i].Basis = plan.CannotCompare
 		}
 	}
 	return best

@@ -122,12 +122,12 @@ func (s settlement) visitTrack(track fleet.TrackID) {
 	}
 	had := make(map[releaseID]bool, len(before))
 	for _, r := range before {
-		had[releaseID{r.Version, r.Since}] = !r.Untried
+		had[releaseID{r.Version, r.Since}] = r.Stage() != plan.Parked
 	}
 	for _, r := range s.Good.Of(track) {
 		// A release that a rollback or a fleet file gives to a line brings its basis with it.
-		given := r.Chosen || r.Since == oldest || r.Basis == plan.Inherited
-		if !given && !r.Untried && !had[releaseID{r.Version, r.Since}] {
+		given := r.Stage() == plan.Chosen || r.Since == oldest || r.Basis == plan.Inherited
+		if !given && r.Stage() != plan.Parked && !had[releaseID{r.Version, r.Since}] {
 			s.needsBasis(track.Line, r)
 		}
 	}

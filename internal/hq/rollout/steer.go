@@ -84,7 +84,9 @@ func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch
 			release.SentBack, release.ReferenceDoubtCleared = place.Back, slices.Contains(r.Cleared, line.ID)
 			release.LossAccepted = slices.Contains(r.LossAccepted, line.ID)
 			release.Floor, release.Limits, release.Lag = criteria.SoleFloor(), criteria.Limits(), place.Lag
-			release.Untried = place.Parked() && r.Waived != r.Wave() && d.canShadow(line, release)
+			if place.Parked() && r.Waived != r.Wave() && d.canShadow(line, release) {
+				release = release.At(plan.Parked)
+			}
 			release.Basis = untested(&d.State, &r, line)
 			gets[line.ID] = release
 			if !slices.Contains(releases, release) {

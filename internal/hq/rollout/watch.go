@@ -96,7 +96,7 @@ func (d *draft) noteRetired(before *State) {
 	for _, track := range tracksOnlyIn(before.Fleet, d.Fleet) {
 		for _, r := range before.stocked(before.Good.Of(track)) {
 			brought := d.Rollouts[r.Version]
-			if brought == nil || r.Untried {
+			if brought == nil || r.Stage() == plan.Parked {
 				continue
 			}
 			if changed[r.Version] == nil {

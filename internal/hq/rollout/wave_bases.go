@@ -23,7 +23,7 @@ func (b *bases) recordFirstWave(s *State, r *Rollout) {
 			// It still waits for its labels from an earlier rollout.
 		case !r.PastFirst:
 			b.record(r.Release, line, plan.FirstWave)
-		case s.SameFiles(target.Version, r.Version) && !target.Untried && !s.HeldOn(line, target):
+		case s.SameFiles(target.Version, r.Version) && target.Stage() != plan.Parked && !s.HeldOn(line, target):
 			b.record(r.Release, line, plan.HasFiles)
 		}
 	}

@@ -63,7 +63,7 @@ func live(s *rollout.State, r *rollout.Rollout, line fleet.LineID) bool {
 // untaken returns the lines that have something to take under the name, or whose releases are still as release 3 left them.
 func untaken(s *rollout.State, model fleet.ModelName) (lines []fleet.LineID) {
 	for line, good := range s.Good[model] {
-		if slices.ContainsFunc(good, func(r plan.Release) bool { return r.AwaitsTake() || r.Untried }) || model == "" && !s.Recorded[line] {
+		if slices.ContainsFunc(good, plan.Release.AwaitsTake) || model == "" && !s.Recorded[line] {
 			lines = append(lines, line)
 		}
 	}
@@ -128,7 +128,7 @@ func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollou
 				}
 			} else if since := t.taken(s, line, model); since != 0 {
 				taken.Set(track, since)
-			} else if r := s.Target(track); r.Untried && t.uses(line, model) {
+			} else if r := s.Target(track); r.Stage() == plan.Parked && t.uses(line, model) {
 				woken[r.Since] = rollout.Wake{Release: r, Lines: append(woken[r.Since].Lines, line.ID)}
 			}
 		}
@@ -172,7 +172,7 @@ func (t *Tracker) reached(s *rollout.State, line fleet.Line, now time.Duration) 
 			cameFrom := n.Report.Second == r.Version || n.Report.Second == "" && slices.Contains(n.Report.OnDisk, r.Version) && n.Report.FailedOn != r.Version
 			return n.Known() && (n.Report.Serving == r.Version || onTrial && cameFrom)
 		}
-		if !r.Passed && slices.ContainsFunc(nodes, runs) {
+		if r.Stage() != plan.Passed && slices.ContainsFunc(nodes, runs) {
 			return r.Version
 		}
 	}

@@ -227,7 +227,7 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	if slices.ContainsFunc(p.asked, func(asked health.Node) bool { return asked.ID == n.ID }) {
 		word = p.confirmed.Lease(line.ID)
 	}
-	if own := slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == n.Serving }); own > 0 && !good[0].Chosen && !slices.Contains(word, good[0].Version) {
+	if own := slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == n.Serving }); own > 0 && good[0].Stage() != plan.Chosen && !slices.Contains(word, good[0].Version) {
 		n.State, n.Cause, n.About = health.Pending, health.Unconfirmed, good[0].Version
 		return false
 	}

@@ -102,7 +102,7 @@ var changeoverMutants = map[string][]mutant{
 	},
 	"a name with one slot takes no turn for a second opinion": {{"a spare needs a free slot", "node/swap/goal.go", " || t.cramped", ""}},
 	"a preparation that found no slot takes none in a break":  {{"a name that ran on keeps its slot", "node/swap/budget.go", "return c.ranOn", "return false"}},
-	"a parked name starts where a rollback has sent it":       {{"a chosen release comes first", "node/swap/stock.go", "head.Chosen && ", "false && "}},
+	"a parked name starts where a rollback has sent it":       {{"a chosen release comes first", "node/swap/stock.go", "head.Stage() == plan.Chosen && ", "false && "}},
 	"a correction takes the slot of a wrong announcement, also on a node that has missed it": {
 		{"a correction reaches the mates", "node/swap/usage.go", "own.Ranked[model] = n.now - u.ownRanked", ""},
 	},

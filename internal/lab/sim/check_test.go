@@ -161,7 +161,7 @@ func trackOf(p *plan.Plan, id fleet.LineID, v plan.Version) *plan.Line {
 
 // good returns the version's place among those that the line has taken.
 func good(line *plan.Line, v plan.Version) (plan.Release, bool) {
-	i := slices.IndexFunc(line.Good, func(r plan.Release) bool { return r.Version == v && !r.Passed })
+	i := slices.IndexFunc(line.Good, func(r plan.Release) bool { return r.Version == v && r.Taken() })
 	if i < 0 {
 		return plan.Release{}, false
 	}
@@ -272,14 +272,14 @@ func (n *node) checkStart(v plan.Version, before swap.Orders) {
 	}
 	// A node on which some version has failed may have had to pass over it.
 	hasOlder := !n.witness.unlucky && slices.ContainsFunc(line.Good, func(r plan.Release) bool {
-		return r.Since <= last.Since && !r.Passed && !stopped(n.orders.Save.Memory.Memory, r.Version) &&
+		return r.Since <= last.Since && r.Taken() && !stopped(n.orders.Save.Memory.Memory, r.Version) &&
 			!held(n.orders.Save.Memory.Memory, line.ID, r) && slices.Contains(n.witness.onDisk, r.Version) &&
 			n.disk.has(n.witness.newest.Models[r.Version].Digest)
 	})
 	// A node may return to a good version that it has served, and has lost through a fault.
 	regained := to.Since <= before.Save.Memory.Own && (n.witness.served[v] || to.Since < before.Save.Memory.Own)
 	lastResort := n.orders.Duties[""].Reinspect && passed(line, v) && !hasOlder
-	if isGood && (to.Since <= last.Since || !hasOlder || regained || to.Chosen) || lastResort {
+	if isGood && (to.Since <= last.Since || !hasOlder || regained || to.Stage() == plan.Chosen) || lastResort {
 		w.seen["fall-back"]++
 		return
 	}

@@ -28,7 +28,7 @@ var lineMutants = []mutant{
 	{"a mate that has just returned is not relied on", "node/swap/line_mates.go", "const handover = 300 * time.Millisecond", "const handover = 0"},
 	{"a slow rollback widens the cap", "node/swap/turn.go", "	if !t.rolledBack() {\n		return 0", "	if true {\n		return 0"},
 	{"the cap widens no more than it must", "node/swap/turn.go", "if rounds < 1 {", "if true {"},
-	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: since, Unwatched: true,", "Since: since,"},
+	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: since, Unwatched: true}", "Since: since}"},
 	{"a node stays on its candidate when its mate goes", "node/swap/serve.go", "c.Version != t.serving && !c.Late", "!c.Late"},
 	{"a first load needs a mate that stays", "node/swap/reasons.go", "{need: situation.oneLineMateIfAny}", "{need: func(situation) int { return 0 }}"},
 	{"a load on a one-slot node proves nothing for the others", "node/swap/line_mates.go", "return !mate.OneSlot && slices.Contains(t.lastSaidBy", "return slices.Contains(t.lastSaidBy"},
@@ -70,6 +70,6 @@ var releaseMutants = []mutant{
 	{"a line is offered its target", "hq/rollout/plan.go", "	s.addLateOffer(p, line.ID, &t)\n", ""},
 	{"a late offer needs a baseline", "plan/fence/standing.go", "c.Late && !t.mayFollow(c.Release)", "false"},
 	{"HQ records a late taking", "hq/tracker/releases.go", "taken.Set(track, since)", "continue"},
-	{"a held release is left", "node/swap/choice.go", " && !c.track.Held(r) && ", " && "},
+	{"a held release is left", "node/swap/choice.go", "c.track.Flaw(r) == fence.Sound", "c.track.Flaw(r) == fence.Sound || c.track.Flaw(r) == fence.Held && r.Taken()"},
 	{"a held offer is in shadow", "plan/fence/standing.go", " || t.stops.Held(c.Release)", ""},
 }

@@ -253,7 +253,7 @@ func (h *history) references(a *agent, id fleet.LineID) poll.Scoring {
 	}
 	line := m.Plan.Line(id)
 	c := line.Candidate
-	compared := func(r plan.Release) bool { return !r.Passed && !m.WithdrawnHere(r.Version) && !held(m, id, r) }
+	compared := func(r plan.Release) bool { return r.Taken() && !m.WithdrawnHere(r.Version) && !held(m, id, r) }
 	if c == nil || !h.worse[lineVersion{id, c.Version}] || c.Late && !slices.ContainsFunc(line.Good, compared) {
 		return poll.Scoring{}
 	}
@@ -318,10 +318,10 @@ func (h *history) check(n *node, before swap.Duty) {
 	}
 	was, wasTaken := good(line, before.Version)
 	healthy := wasTaken && !before.Reinspect && !n.witness.crashed && !stopped(m, was.Version) && !held(m, id, was)
-	if healthy && was.Chosen && taken && r.Since < was.Since && !n.witness.unlucky && was.Lifted == 0 {
+	if healthy && was.Stage() == plan.Chosen && taken && r.Since < was.Since && !n.witness.unlucky && was.Lifted == 0 {
 		h.fail("%s leaves %s, which a rollback has named, for the earlier %s", n.ID, was.Version, d.Version)
 	}
-	if healthy && d.Version != was.Version && r.Since > max(was.Since, p.reached) && !r.Chosen && h.closed() {
+	if healthy && d.Version != was.Version && r.Since > max(was.Since, p.reached) && r.Stage() != plan.Chosen && h.closed() {
 		if h.seen["followed in a freeze"]++; !hadBegun && !h.lineMateHasBegun(n, d.Version) {
 			h.fail("in a freeze, %s moves forward from %s to %s, which its line had not begun", n.ID, was.Version, d.Version)
 		}
@@ -354,7 +354,7 @@ func (h *history) hadBegun(n *node, p *path, v plan.Version) bool {
 // chosen reports whether a person has ever named the version for the line.
 func (h *history) chosen(line fleet.LineID, v plan.Version) bool {
 	return slices.ContainsFunc(h.hq.states, func(s *rollout.State) bool {
-		return slices.ContainsFunc(s.Good[""][line], func(r plan.Release) bool { return r.Version == v && r.Chosen })
+		return slices.ContainsFunc(s.Good[""][line], func(r plan.Release) bool { return r.Version == v && r.Stage() == plan.Chosen })
 	})
 }
 
@@ -368,7 +368,7 @@ func (h *history) checkCommit(before, after *rollout.State) {
 			}
 		}
 		for _, r := range releases {
-			if r.Passed || r.Chosen || r.Since == 1 || slices.ContainsFunc(before.Good[""][line], func(old plan.Release) bool { return old.Same(r) && !old.Passed }) {
+			if !r.Taken() || r.Stage() == plan.Chosen || r.Since == 1 || slices.ContainsFunc(before.Good[""][line], func(old plan.Release) bool { return old.Same(r) && old.Taken() }) {
 				continue
 			}
 			if h.seen["taken"]++; !h.judged[lineVersion{line, r.Version}] {
@@ -401,7 +401,7 @@ func (h *history) checkNoneLags() {
 func (h *history) checkRecorded() {
 	for _, n := range h.nodes() {
 		line := h.hq.state().Good[""][n.ID.Line()]
-		if v := n.serving(); len(line) > 0 && line[0].Version == v && line[0].Passed && !n.orders.Duties[""].Reinspect {
+		if v := n.serving(); len(line) > 0 && line[0].Version == v && !line[0].Taken() && !n.orders.Duties[""].Reinspect {
 			h.fail("%s has settled on %s, which HQ does not call taken", n.ID, v)
 		}
 	}
@@ -423,11 +423,11 @@ func (h *history) destination(n *node, releases []plan.Release) (v plan.Version,
 	if h != nil && slices.ContainsFunc(n.plant.nodes, func(mate *node) bool { return mate.ID.Line() == id && mate.witness.unlucky }) {
 		open = true
 	}
-	sound := slices.IndexFunc(releases, func(r plan.Release) bool { return !r.Passed && !held(m, id, r) })
+	sound := slices.IndexFunc(releases, func(r plan.Release) bool { return r.Taken() && !held(m, id, r) })
 	switch target := releases[0]; {
 	case sound < 0:
 		return "", open
-	case held(m, id, target) || h != nil && target.Passed && h.worse[lineVersion{id, target.Version}]:
+	case held(m, id, target) || h != nil && !target.Taken() && h.worse[lineVersion{id, target.Version}]:
 		return releases[sound].Version, open
 	}
 	return releases[0].Version, open

@@ -82,7 +82,7 @@ func (s *steering) checkResult(before *rollout.State, req rollout.Request, resul
 		for line := range after.Fleet.Lines(fleet.Everything) {
 			track := fleet.TrackID{Line: line.ID}
 			due := after.StandingOf(track).Intended
-			if due.Chosen && due.Version == c.To {
+			if due.Stage() == plan.Chosen && due.Version == c.To {
 				s.seen["--to"]++
 				s.trusted[lineVersion{line.ID, c.To}] = true
 			}

@@ -238,7 +238,7 @@ func (n *node) checkSuspensions(d swap.Duty, was plan.Version) {
 	var allowed, unsuspended int
 	if line := m.Plan.Line(n.ID.Line()); line != nil {
 		for _, r := range line.Good {
-			if !r.Passed && !slices.Contains(m.Withdrawn, r.Version) && !m.WithdrawnHere(r.Version) {
+			if r.Taken() && !slices.Contains(m.Withdrawn, r.Version) && !m.WithdrawnHere(r.Version) {
 				// A notice of a later plan may take the version away too.
 				if !n.w.hq.state().IsWithdrawn(r.Version) {
 					allowed++

@@ -37,9 +37,10 @@ func (c choice) settled() choice {
 
 // vouchedFor reports whether the track has taken one of its releases, and nothing has set that aside since.
 func (c choice) vouchedFor(r plan.Release) bool {
-	// A plan of release 3 calls a release missed that a node may have served all along.
-	taken := r.Taken() || !r.Passed && r.Since <= c.own
-	return taken && !c.track.Held(r) && !c.track.IsFormer(r.Version)
+	if r.Stage() == plan.Unrecorded && r.Since <= c.own { // the node has served it all along
+		r = r.At(plan.Taken)
+	}
+	return c.track.Flaw(r) == fence.Sound
 }
 
 // awaitsReturn reports whether a hold has sent the line from the release to an older one, and neither has HQ heard that it
@@ -63,7 +64,7 @@ func (c choice) free(r plan.Release) bool {
 // sentTo reports whether a rollback has sent the node to the release. Once the line has moved on from there, that holds
 // only for a node that has a release of its own to leave. A new one starts where its line is.
 func (c choice) sentTo(r plan.Release) bool {
-	return r.Chosen && (c.own > 0 || first(c.track.Releases(), c.sound).Same(r))
+	return r.Stage() == plan.Chosen && (c.own > 0 || first(c.track.Releases(), c.sound).Same(r))
 }
 
 // farBehind reports whether the release is older than the baseline of the node's own. No gate has compared those two, and

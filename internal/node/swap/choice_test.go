@@ -35,7 +35,7 @@ func (s *script) withdraw(v plan.Version, named ...plan.Version) {
 		p.Withdrawn = append(slices.Clip(p.Withdrawn), v)
 		left := only(line.Track("").Releases(), func(r plan.Release) bool { return r.Version != v })
 		for _, to := range named {
-			left = slices.Insert(left, 0, plan.Release{Version: to, Since: p.Epoch, Unwatched: true, Chosen: true})
+			left = slices.Insert(left, 0, plan.Release{Version: to, Since: p.Epoch, Unwatched: true}.At(plan.Chosen))
 		}
 		head := max(0, slices.IndexFunc(left, plan.Release.Taken))
 		if line.Ahead, line.Good = left[:head], left[head:]; head == 0 {
@@ -265,7 +265,7 @@ func TestANodeRemembersAFailedLoadWhenThePlanThatItWasForComesIntoForce(t *testi
 	s.pass("v2")
 	s.confirmFrozen()
 	s.commit(func(p *plan.Plan, line *plan.Line) {
-		p.Withdrawn, line.Good = []plan.Version{"v1"}, append([]plan.Release{{Version: "v3", Since: p.Epoch, Chosen: true}}, line.Ahead...)
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, append([]plan.Release{plan.Release{Version: "v3", Since: p.Epoch}.At(plan.Chosen)}, line.Ahead...)
 		line.Candidate, line.Ahead = nil, nil
 	})
 	a := s.confirmation()
@@ -300,7 +300,7 @@ func TestOnlyASecondCrashRestsAVersion(t *testing.T) {
 func TestANodeOfRelease3KeepsItsVersionThroughTheUpgrade(t *testing.T) {
 	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
 	missed := v2
-	missed.Missed = true
+	missed = missed.At(plan.Unrecorded)
 	for name, tc := range map[string]struct {
 		good         []plan.Release
 		served, lost plan.Release
@@ -473,7 +473,7 @@ func TestTheTargetOfARollbackServesUnderNoEarlierEpoch(t *testing.T) {
 	for name, then := range map[string]func(*script){"the plan is copied": (*script).confirm, "no copy comes": func(s *script) { s.wait(diskPatience) }} {
 		s := onV2(t)
 		s.commit(func(p *plan.Plan, line *plan.Line) {
-			p.Withdrawn, line.Good = []plan.Version{"v3"}, []plan.Release{{Version: "v1", Since: p.Epoch, Unwatched: true, Chosen: true}, line.Good[0]}
+			p.Withdrawn, line.Good = []plan.Version{"v3"}, []plan.Release{plan.Release{Version: "v1", Since: p.Epoch, Unwatched: true}.At(plan.Chosen), line.Good[0]}
 		})
 		uncopied := s.confirmation()
 		uncopied.Copied = 0
@@ -490,7 +490,7 @@ func TestOnlyALaterOfferTakesANodeOffTheTargetOfARollback(t *testing.T) {
 	for offered, want := range map[bool]plan.Version{false: "v1", true: "v2"} {
 		s := onV2(t)
 		s.commit(func(p *plan.Plan, line *plan.Line) {
-			p.Withdrawn, line.Good = []plan.Version{"v3"}, []plan.Release{{Version: "v1", Since: p.Epoch, Unwatched: true, Chosen: true}, line.Good[0]}
+			p.Withdrawn, line.Good = []plan.Version{"v3"}, []plan.Release{plan.Release{Version: "v1", Since: p.Epoch, Unwatched: true}.At(plan.Chosen), line.Good[0]}
 		})
 		s.confirm()
 		s.serves("v1")
@@ -508,7 +508,7 @@ func TestOnlyALaterOfferTakesANodeOffTheTargetOfARollback(t *testing.T) {
 func TestANewNodeStartsOnItsLinesVersionAndNotOnAnEarlierRollbacksTarget(t *testing.T) {
 	s := onV2(t)
 	s.commit(func(p *plan.Plan, line *plan.Line) {
-		line.Good = []plan.Release{{Version: "v1", Since: p.Epoch, Unwatched: true, Chosen: true}, line.Good[0]}
+		line.Good = []plan.Release{plan.Release{Version: "v1", Since: p.Epoch, Unwatched: true}.At(plan.Chosen), line.Good[0]}
 	})
 	startsOn := func(want plan.Version) {
 		t.Helper()

@@ -163,7 +163,7 @@ func (t *Track) choose() {
 	}
 	t.unload(func(s plan.Item) bool { return s.Version != t.serving && t.versions.failed(s.Version) })
 	// A node that came to its release for want of another is invited as soon as its line could have begun it.
-	if served := t.served(); t.history.Invited != served.Since && t.onSound() && (served.Chosen || t.clearedByHQ(t.serving)) {
+	if served := t.served(); t.history.Invited != served.Since && t.onSound() && (served.Stage() == plan.Chosen || t.clearedByHQ(t.serving)) {
 		if c, _ := f.Candidate(); c.Version != t.serving {
 			t.history.Invited = served.Since
 			t.disk.changeMinor(t.now)

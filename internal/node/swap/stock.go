@@ -32,7 +32,7 @@ func (t *Track) choice() choice {
 		c.loaded = nil
 	}
 	// A parked name has had no chance to move to where a rollback has sent it, and may get no second slot for that.
-	if head := c.track.Releases().Head(); head.Chosen && t.line.Parks() && !t.versions.failed(head.Version) {
+	if head := c.track.Releases().Head(); head.Stage() == plan.Chosen && t.line.Parks() && !t.versions.failed(head.Version) {
 		c.works = append(slices.Clip(c.works), head.Version)
 	}
 	c.inPlant = slices.Clip(t.store.atAgents[t.model])

@@ -128,7 +128,9 @@ func (f Fence) Files(v plan.Version) plan.Files {
 }
 
 // Tripped reports whether a disagreement alarm keeps the candidate in shadow.
-func (f Fence) Tripped(c plan.Candidate) bool { return f.tripped(c) }
+func (f Fence) Tripped(c plan.Candidate) bool {
+	return f.memory.stands(func(l plan.Local) bool { return l.Trips(f.roster.ID, c.Since, c.Wave) })
+}
 
 // Prefetch returns the version that a later wave will bring, or "".
 func (f Fence) Prefetch() plan.Version {

@@ -13,7 +13,7 @@ var v1, v2, v4 = plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v
 
 // onV4 returns the plan of a line that skipped v3.
 func onV4(epoch plan.Epoch, lifted ...plan.HoldRecord) *plan.Plan {
-	v3 := plan.Release{Version: "v3", Since: 3, AllowedLoss: 0.5, Passed: true}
+	v3 := plan.Release{Version: "v3", Since: 3, AllowedLoss: 0.5}.At(plan.Passed)
 	return &plan.Plan{Plant: "p01", Epoch: epoch, Lifted: lifted, Lines: []plan.Line{{Line: fleet.Line{ID: line}, Good: []plan.Release{v4, v3, v2, v1}}}}
 }
 

@@ -124,7 +124,3 @@ func (f Fence) withOrders(orders plan.Orders) Fence {
 	f.memory.Orders = orders
 	return f
 }
-
-func (f Fence) tripped(c plan.Candidate) bool {
-	return f.memory.stands(func(l plan.Local) bool { return l.Trips(f.roster.ID, c.Since, c.Wave) })
-}

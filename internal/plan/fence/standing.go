@@ -163,23 +163,30 @@ func (b Bar) rank(offered bool) int {
 	return 2
 }
 
-// Why says what keeps one of the track's releases, which is not withdrawn, from giving unmarked verdicts.
-func (f Fence) Why(r plan.Release) Why { return f.rules().why(r) }
-
 func (t rules[S]) why(r plan.Release) Why {
-	switch {
+	switch flaw := t.flaw(r); {
 	case t.stops.Suspended(r.Version):
 		return Suspended
 	case t.unusable != nil && t.unusable(r) != Sound:
 		return t.unusable(r)
+	case flaw == Sound && r.Lifted != 0:
+		return AwaitsLease
+	default:
+		return flaw
+	}
+}
+
+// Flaw says why one of the track's releases can only be a last resort, or returns Sound.
+func (f Fence) Flaw(r plan.Release) Why { return f.rules().flaw(r) }
+
+func (t rules[S]) flaw(r plan.Release) Why {
+	switch {
 	case slices.Contains(t.track.Former, r.Version):
 		return FormerProduct
 	case t.stops.Held(r):
 		return Held
 	case !r.Taken():
 		return NotTaken
-	case r.Lifted != 0:
-		return AwaitsLease
 	}
 	return Sound
 }

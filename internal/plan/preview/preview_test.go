@@ -23,7 +23,7 @@ func TestAVersionThatALineHasPassedOverIsNoFallbackToCountOn(t *testing.T) {
 	if p := previewOf("v1", v3, v2, v1); len(p.LastFallback) > 0 {
 		t.Errorf("with v2 left: %+v", p)
 	}
-	v2.Passed = true
+	v2 = v2.At(plan.Passed)
 	if p := previewOf("v1", v3, v2, v1); len(p.LastFallback) != 1 {
 		t.Errorf("with only v2 left to fall back to: %+v", p)
 	}
