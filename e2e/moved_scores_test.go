@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -75,8 +76,8 @@ func TestALineWhoseRunnerHasChangedMarksItsVerdictsUntilAPersonAcceptsTheScores(
 }
 
 func TestOneLinesChangedRunnerWithdrawsNoVersion(t *testing.T) {
-	changed := filepath.Join(t.TempDir(), "changed")
-	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
+	changed, baselineLog := filepath.Join(t.TempDir(), "changed"), filepath.Join(t.TempDir(), "log")
+	l := up(t, setup{fleet: onePlant, model: probe{Log: baselineLog}.folder(t)}).probeLine()
 	stop := l.flow(plainFrame, 50*time.Millisecond)
 	l.publishProbe("v2", probe{Changed: changed})
 	l.start("v2", atOnce+neverPassingGate)
@@ -85,6 +86,17 @@ func TestOneLinesChangedRunnerWithdrawsNoVersion(t *testing.T) {
 	stop()
 	const defects = 60
 	judgeAndLabel := func(reject bool) {
+		// A node loads its baseline some seconds after it starts, and compares nothing until then.
+		for _, node := range bothNodes {
+			l.await(func() error {
+				v, err := l.judgeAt(node, plainFrame)
+				number, _ := strconv.Atoi(v.Part)
+				if log, _ := os.ReadFile(baselineLog); !strings.Contains(string(log), fmt.Sprintln([]byte{plainFrame, 1, byte(number >> 8), byte(number)})) {
+					return errors.Join(err, fmt.Errorf("%s gives no second opinion", node))
+				}
+				return nil
+			})
+		}
 		rows := "part,line,defective\n"
 		for i := range defects {
 			v, err := l.judgeAt(bothNodes[i%2], defectFrame)
