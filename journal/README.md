@@ -41,6 +41,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Restarting a fleet at once](taking-turns-to-stop.md)
 - [Starting a cut-off plant without its agents](cold-start.md)
 - [Slow is not gone](slow-is-not-gone.md)
+- [An agent knows a line's alarms only while it hears the line](knowing-alarms-by-line.md)
+- [The fleet file says how many views a part has](views-of-a-part.md)
 - [What a line cannot do](what-a-line-cannot-do.md)
 - [What is still open on nodes and lines](open-line.md)
 
@@ -49,6 +51,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Several model names in chaos, and 2,000 in one lab](many-names-in-the-lab.md)
 - [Several models on a line, at HQ and in the agents](several-models.md)
 - [Several model names on one node](changeovers-on-the-node.md)
+- [Announcements travel as one dated list](order-of-announcements.md)
 - [One part, and a share of it for each model](labels-for-several-models.md)
 
 ## The gate

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/hq/quality"
-	"kestrel/internal/hq/rollout"
 	"kestrel/internal/platform/clock"
 )
 
@@ -21,14 +19,9 @@ func (s *server) saveLineAlarms(ctx context.Context, t *tenure) {
 			continue
 		}
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
-		if err := s.propose(bounded, alarmsEntry(changed)); err != nil {
+		if err := s.propose(bounded, &entry{LineAlarms: changed}); err != nil {
 			slog.Debug("save the lines' alarms", "error", err)
 		}
 		cancel()
 	}
-}
-
-// alarmsEntry adds an empty update of the totals. Release 4 reads no copy of the log past an entry in which it knows nothing.
-func alarmsEntry(changed rollout.LineAlarms) *entry {
-	return &entry{LineAlarms: changed, Quality: &quality.Update{}}
 }

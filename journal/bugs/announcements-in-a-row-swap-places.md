@@ -13,3 +13,5 @@
 **Cost.** An announcement can wait up to 2 s. The order can still change in a burst of more than nine, or if a call to a node is held up for over 250 ms.
 
 **Still open.** Announcements that come while the line is cut off are retried side by side, and arrive in either order: 8 of 12 rounds went wrong, and 1 of 6 on release 4. The answer can be `ready` while a silent node keeps the wrong product. A fix needs an order that both agents and all nodes share, which is a change of the protocol, and none was tried. `TestAnnouncementsKeepTheirOrderThroughACut` is marked as expected to fail.
+
+**Since then.** Release 6 [mends what was left open](../order-of-announcements.md).

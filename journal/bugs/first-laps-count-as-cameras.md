@@ -17,3 +17,5 @@
 ## What stays impossible
 
 If half of the ids first come after the others have come round, the first laps give the same records as a running line's cameras. The manual lets one reject among a part's cameras be enough, so there a challenge can still pass a miss that follows a reject within 30 s.
+
+**Since then.** Release 6 [mends what was left open](../views-of-a-part.md).

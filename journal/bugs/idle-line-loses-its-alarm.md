@@ -13,3 +13,5 @@
 **Cost.** An idle node makes one small call to each agent every 3 s for each loaded name. If an agent starts while the other is silent and a whole line is off, its MQTT begins after 9 s, and it shows `catching_up` until then. At first that was 36 s, as on an empty disk, and a tester showed that a PLC then calls sound lines unknown. An announcement within the wait gets no answer and must be sent again, so that tester's script still fails on it.
 
 **Still open.** If the only running agent dies within 3 s of an alarm, before a node has called, only its disk has the alarm. Nodes of release 4 keep no alarms, and its agents give them none, so with either there is no such bound. [A line that is off](stopped-line-loses-its-alarm.md) loses its alarm too. `TestAnAlarmOutlivesTheOnlyRunningAgentBeforeANodeHasCalled` is expected to fail. To end this, an alarm and the challenge's answer would have to wait until a node confirms that it has them. That was not built.
+
+**Since then.** Release 6 [mends what was left open](../knowing-alarms-by-line.md).

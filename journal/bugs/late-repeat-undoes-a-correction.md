@@ -11,3 +11,5 @@
 **Test.** `TestALateRepeatUndoesNoCorrection` is expected to fail.
 
 **Cost.** None.
+
+**Since then.** Release 6 [mends what was left open](../order-of-announcements.md).

@@ -11,3 +11,5 @@
 **Test.** `TestAnAgentTakesNoWordOfAPeerThatKnowsNoAlarmsEither` is expected to fail.
 
 **Cost.** None.
+
+**Since then.** Release 6 [mends what was left open](../knowing-alarms-by-line.md).

@@ -11,3 +11,5 @@ With nodes of release 4, a line that stayed on lost an alarm that was 35 s old t
 **Why it is open.** It was found just before the release, and no fix was tried. The finder's idea is to know alarms by line: HQ keeps a line's saved alarms, and MQTT withholds `ok`, until the agent has heard that line or its peer. A node would also call at once when it starts.
 
 **Test.** `TestALineThatIsOffKeepsItsAlarmWhenAnotherAgentTakesOver` is expected to fail. It shows HQ's part, and neither MQTT's 3 s nor release 4.
+
+**Since then.** Release 6 [mends what was left open](../knowing-alarms-by-line.md).

@@ -1,0 +1,27 @@
+# An agent knows a line's alarms only while it hears the line
+
+**The problem.** Three known bugs called a line `ok` after it had failed a challenge: [a line that is off](bugs/stopped-line-loses-its-alarm.md), [the only agent's death](bugs/idle-line-loses-its-alarm.md) and [two new agents](bugs/new-agents-vouch-for-each-other.md).
+`KnowsAlarms` was one flag for the plant. A timer of 9 or 36 s set it, and so did any answer of the other agent. HQ then dropped whatever that agent did not list.
+
+**The rule.** A line is known for 10 s after a node's call, or for what is left of that at the other agent. HQ keeps the saved alarms of a line that no agent knows. MQTT says nothing of such a line where it would have said `ok`.
+A new alarm is reported, and a failed challenge answered, once a node or the other agent has it. After 8 s both go ahead, and the answer says that one machine has it.
+
+| Option | Why not |
+|---|---|
+| A line stays known once heard, as first proposed | An agent that was frozen or cut off has missed as much as one that was dead |
+| The first node's call makes it known | That node may have been off when the alarm began. And each model name has a call of its own, so calls now list the names with an alarm |
+| Wait for every node | One dead node would take `ok` from a sound line for good. The agent stops waiting once another node has called three more times. This is the one wait that no receipt can end |
+| Publish `ok: false` while unknown | A PLC may stop a sound line at each restart of an agent |
+| Only keep HQ's saved alarms | Nobody could then accept the alarm of a line that is off. Agents report the ends that they have seen, with their ages, and HQ takes one that is later than the last report of the alarm |
+| Call the nodes when a challenge fails | It saves at most 3 s of a manual step, for a new route. A node calls again at once when it learns of an alarm, which halves the wait |
+| Warn at HQ of every unknown line that runs | Webhooks would hear of each line that is switched on. HQ gets the warning only after an agent's start, and the plant's status always |
+
+These were reasoned through, and only the rule above was built.
+
+**What went wrong.** The first test on real processes passed on the old code in one of three runs: its second agent had no watch on disk, so the old timer was 36 s. It now waits for that file, and fails there with HQ's alarm gone.
+The first draft let a dead agent's last report overrule the living one for as long as it counted as fresh. A report now shows the lack of an alarm only within 7 s of the plant's newest.
+
+**Cost.** With one agent, a failed challenge's answer and alarm come up to 3 s later. After an agent's start with the other dead, `ok` comes up to 3 s later, or about 12 s beside a dead node.
+
+**What stays.** If the only agent that had an alarm is dead, and so is every node that had it, no machine in the plant knows of it, and a node that missed it ends it.
+An agent that is frozen for under 10 s believes its old alarms until the next call. If an agent restarts before HQ has heard of an alarm's end, HQ keeps that alarm until the line runs again.

@@ -1,0 +1,25 @@
+# Announcements travel as one dated list
+
+**The problem.** Each announcement was a call of its own, retried by itself, and nodes ranked them by arrival. 250 ms between calls and 8 s for repeats stood in for an order.
+So [a cut swapped two](bugs/announcements-in-a-row-swap-places.md), and [a late repeat](bugs/late-repeat-undoes-a-correction.md) undid its correction. On real processes with frozen nodes, the old code refused the right product in the second such round.
+
+**The rule.** An agent keeps each line's announcements for ten minutes, and every call has the whole list, with ages. A node dates each by the earliest that any agent or line mate has implied, since a delay can only make one look younger.
+A repeat keeps its place. Both timers are gone.
+
+| Option | Why not |
+|---|---|
+| The list's order alone, as first proposed | Two agents' lists may share no entry, as when the correction goes to the other agent. A restarted agent also lists a repeat last |
+| Ages, but never against a list's order | An agent that missed the original lists its repeat after the correction, which would then be dated before the original |
+| Line mates pass on one age for each name, as before | Their delay is longer than the gap between two messages of a burst, and the largest delay stuck. This was the second job of the 250 ms |
+| Prepare everything in the list | A restarted node would load products whose runs are over. Earlier entries only give the order |
+| End a displaced announcement at once | Two stations' names may both be waiting for the last product's slots. It ends when the later one is spent, and meanwhile has no track, so that it shows as no trouble |
+| Without an id, every message is new | A program that repeats its call while the line loads would undo a correction. The same names are a repeat until they have been answered |
+
+These were reasoned through, and only the rule above was built.
+
+**An age can lie** if its message waits in a socket. So the agent first asks the node a question, and sends the list only once that is answered. A cut or freeze must then begin within that round trip, and the next call mends the date.
+
+**Nodes of release 5** still rank by arrival. A call for an older announcement gives them the later ones' names too, or only a question if those do not fit. `TestACorrectionStandsOnNodesOfTheLastRelease` runs that on real processes.
+It rests on one agent's list, so there a repeat that reaches only a restarted agent still counts as new after 8 s.
+
+**Cost.** One more round trip on the LAN for each call. A sender that returns to a product under the same id, within ten minutes, is refused and told to use a new one.
