@@ -21,11 +21,17 @@ type Turn struct {
 	// Copied is the other agent's record. Apart says that it may since have grown by more than a moment's.
 	Copied Totals
 	Apart  bool
-	// OtherTells says that the other is known to have told HQ totals that Copied may lack.
-	OtherTells bool
+	// OtherKnownSince is, as in Observation.Steady, since when the other is known to have told HQ nothing that Copied lacks.
+	// It is nil if nothing is known.
+	OtherKnownSince *int64
 	// Since is when the agent began its record, as in Observation.Steady, and OtherSince when the other did. Any label of an
 	// earlier part may be in a total that has left, and whose record was lost with a disk.
 	Since, OtherSince int64
+}
+
+// otherMayHaveTold reports whether some of the queue's labels may be in a total that this agent has not copied.
+func (t Turn) otherMayHaveTold(q *queue) bool {
+	return t.Agents > 1 && t.Apart && (t.OtherKnownSince == nil || q.Judged.anyBefore(*t.OtherKnownSince))
 }
 
 // partTimes has, in order, when the earliest and the latest of some parts were judged.
@@ -147,7 +153,7 @@ func (w *Watch) AddTotals(news Totals, r *Release, record Totals, turn Turn) {
 		case labels <= recorded[key].labels() || record[id].covering(key) != key:
 		case q.Judged.anyBefore(turn.Since) && !q.hidesEarlier(labels, turn.Since, recorded[key]):
 		case (turn.Apart || q.Judged.anyBefore(turn.OtherSince)) && labels <= q.Joined: // the other may have told as many, stretch by stretch
-		case turn.OtherTells && key.Stretch.Minutes > stretchMinutes: // its stretches may add up to all but a few of the same labels
+		case turn.otherMayHaveTold(q) && key.Stretch.Minutes > stretchMinutes: // its stretches may add up to all but a few of the same labels
 		case turn.Agents > 1 && !turn.Apart && key.Stretch.Minutes > stretchMinutes && turn.Copied[id][key] == nil:
 			news[id][key] = &queue{}
 		case ownTurn:

@@ -3,6 +3,7 @@ package gate
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
 )
 
 // teller is one of a plant's two agents.
@@ -19,6 +19,8 @@ type teller struct {
 	Watch
 	Turn
 	record Totals
+	// OtherTells has HQ answer that the other agent is telling totals. Otherwise HQ says only what the Turn has.
+	OtherTells bool
 }
 
 func newTellers() [2]*teller {
@@ -48,6 +50,9 @@ func (a *teller) tell(t rapid.TB) (told map[string]bool) {
 			r.Classes = append(r.Classes, fmt.Sprint(n))
 		}
 	})
+	if a.OtherTells {
+		a.OtherKnownSince = new(int64(math.MaxInt64))
+	}
 	news := Totals{}
 	a.AddTotals(news, r, a.record, a.Turn)
 	a.record, _ = a.record.With(news, neverOver)
@@ -142,7 +147,7 @@ func TestTwoAgentsTotalsHideLabelsThatCameInAnotherOrder(t *testing.T) {
 func TestEachTotalAfterALostRecordAddsABatchOfLaterParts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const loss = 100
-		a, wave := &teller{Turn: Turn{Agent: 1, Agents: rapid.IntRange(1, 2).Draw(t, "agents"), Apart: true, Since: loss}}, rapid.IntRange(0, 1).Draw(t, "wave")
+		a, wave := &teller{Turn: Turn{Agent: 1, Agents: rapid.IntRange(1, 2).Draw(t, "agents"), Apart: true, Since: loss, OtherKnownSince: new(int64)}}, rapid.IntRange(0, 1).Draw(t, "wave")
 		var last map[string]bool
 		report := func() {
 			told, later := a.tell(t), 0
@@ -212,7 +217,6 @@ func TestAnAgentAloneKeepsBackUnderTwoBatches(t *testing.T) {
 	}
 }
 
-// An hour's rests must leave while the other agent may be dead, so a stray label that only one has can show.
 func TestAgentsThatAreApartShowNoSingleLabel(t *testing.T) {
 	difference := func(strayMinute int64, hqHearsBoth bool) int {
 		agents := newTellers()
@@ -235,7 +239,24 @@ func TestAgentsThatAreApartShowNoSingleLabel(t *testing.T) {
 	if together != health.Batch || stray != 2 && stray < health.Batch {
 		t.Fatalf("the reports differ by %d labels, and with a stray one by %d", together, stray)
 	}
-	knownissue.Expect(t, stray >= health.Batch, "with a stray label, the reports differ by %d", stray)
+	if stray < health.Batch {
+		t.Errorf("with a stray label, the reports differ by %d", stray)
+	}
+}
+
+func TestAnHoursRestsLeaveBesideAnAgentThatHQKnowsToBeSilent(t *testing.T) {
+	for knownSince, want := range map[int64]int{0: 2 * health.Batch, 1: 0} {
+		a := newTellers()[1]
+		a.Apart, a.OtherKnownSince = true, &knownSince
+		for n := range 2 * health.Batch {
+			a.label(n, "p01/a", 5*int64(n%4), 0)
+		}
+		a.tell(t)
+		a.Age(time.Unix(0, 0).Add(5 * time.Hour))
+		if told := len(a.tell(t)); told != want {
+			t.Errorf("with the other silent since part %d, %d labels leave", knownSince, told)
+		}
+	}
 }
 
 // HQ takes no stretch of a day that it has whole, so it would hear nothing more of the plant until midnight.
@@ -253,7 +274,7 @@ func TestADayThatAnAgentWithAWrongClockHasJoinedGoesOnWithoutThatAgent(t *testin
 		sound.copy(ahead)
 		ahead.copy(sound)
 	}
-	sound.Apart = true
+	sound.Apart, sound.OtherKnownSince = true, new(int64)
 	if told := len(sound.tell(t)); told != 2*health.Batch {
 		t.Errorf("it repeats %d of the other's labels", told)
 	}

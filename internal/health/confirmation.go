@@ -31,6 +31,10 @@ type Confirmation struct {
 	Witnessed *Witnessed `json:"witnessed,omitzero"`
 	// OtherTold is how long ago, at most, another of the plant's agents last sent this leader counts. Zero is never.
 	OtherTold time.Duration `json:"other_told,omitempty"`
+	// Leading is for how long this leader has taken reports. It knows of no counts from before.
+	Leading time.Duration `json:"leading,omitempty"`
+	// EarlierTotals is the highest TotalsSerial of the agent's earlier boots, if this leader has heard one.
+	EarlierTotals *uint64 `json:"earlier_totals,omitempty"`
 	// Record is what HQ has on record of the plant's nodes. It is not in the plan, since it changes with no new epoch.
 	Record *Record `json:"record,omitempty"`
 	// ClockUnix is the leader's wall clock in seconds, by which join tokens expire.

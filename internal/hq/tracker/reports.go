@@ -77,7 +77,8 @@ type agent struct {
 	taken  time.Duration
 	skew   time.Duration
 	// told dates its last report with tallies.
-	told time.Duration
+	told    time.Duration
+	serials totalsSerials
 	// wallAtZero is what its wall clock showed when the leader's now was zero. A step of the leader's wall clock leaves that true.
 	wallAtZero time.Time
 	boots      account.Boots
@@ -94,6 +95,7 @@ func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
 		p.agents = slices.Insert(p.agents, i, &agent{number: a.Agent, taken: never, told: never})
 	}
 	g := p.agents[i]
+	g.serials.take(a.Report.Agent.Boot, a.Report.Agent.TotalsSerial)
 	if len(a.Report.Tallies) > 0 {
 		g.told = max(g.told, taken)
 	}
@@ -139,16 +141,6 @@ func (p *plant) newest() (taken time.Duration, epoch plan.Epoch) {
 		taken, epoch = max(taken, g.taken), max(epoch, g.Epoch)
 	}
 	return taken, epoch
-}
-
-// otherTold returns the confirmation's field for the agent with that number.
-func (p *plant) otherTold(number int, now time.Duration) (age time.Duration) {
-	for _, g := range p.agents {
-		if g.number != number && g.told != never {
-			age = (now - g.told).Truncate(time.Second) + time.Second
-		}
-	}
-	return age
 }
 
 // roundTrip returns the link's, as measured by the agent that reported last.

@@ -24,6 +24,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
 
@@ -110,6 +111,8 @@ func (m *machine) processClient() (client *http.Client, exit func()) {
 
 // plant is p01, whose candidate is v2. It has a line for every eight nodes.
 type plant struct {
+	// earlierTotals is what HQ answers to an agent that starts. It is nil for a new leader.
+	earlierTotals *uint64
 	testing.TB
 	plan          *plan.Plan
 	agents, nodes []*machine
@@ -201,6 +204,7 @@ func (p *plant) start(machines ...*machine) {
 			m.ledger.SetPlan(p.plan)
 			if !p.cutOff {
 				m.ledger.Witnessed(nil, p.plan.Epoch)
+				m.ledger.Told.HQAnswered(&health.Confirmation{Epoch: p.plan.Epoch, EarlierTotals: p.earlierTotals}, clock.Now())
 			}
 			m.ledger.free = func(string) int64 { return m.free.Load() }
 			mux := http.NewServeMux()

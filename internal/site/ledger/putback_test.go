@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestANodeTellsAnAgentFromAnImageThatItsTotalsAreOld(t *testing.T) {
@@ -42,21 +45,48 @@ func TestANodeTellsAnAgentFromAnImageThatItsTotalsAreOld(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAgentThatHasToldHQSinceItsLastAnswerCountsAsApart(t *testing.T) {
-	t.Parallel()
-	p := newPlant(t, 2, 1)
-	a, b := p.agents[0], p.agents[1]
-	p.awaitPull(a, b)
-	b.stop()
-	p.await("the silence", a.ledger.freshness.isApart)
+// defectsAfterAnImage puts a plant's only agent back while its node is off. The ten labels that it had told had no defect.
+func defectsAfterAnImage(t *testing.T, sameLeader bool) int64 {
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 30, justNow)
+	p.told(a)
+	p.copyDisk(a, a.dir+".image")
+	p.label(a, slices.Concat(truth(21, 26), truth(11, 16)))
+	p.awaitTold(a, 10)
+	if sameLeader {
+		p.earlierTotals = new(a.ledger.Told.Serial())
+	}
+	p.wipe(a)
+	p.wipe(p.nodes[0])
+	p.check(os.Rename(a.dir+".image", a.dir))
+	p.start(a)
+	p.await("the agent to load", func() bool { return !a.ledger.freshness.isReplaying() })
+	var defects int64
 	p.inTurn(a, func(l *Ledger) {
-		l.OtherTold(l.totalsCopiedAt + tick)
-		dead := !l.otherTells()
-		l.OtherTold(l.totalsCopiedAt + time.Minute)
-		if !dead || !l.otherTells() {
-			t.Errorf("a dead agent passes for dead: %t, and one that is apart for apart: %t", dead, l.otherTells())
+		for _, label := range slices.Concat(truth(0, 1), truth(11, 16), truth(21, 25)) {
+			p.check(l.addLabels([]part.Entry{{Label: label, ID: l.nextID()}}))
 		}
+		l.loadedAt -= time.Minute
+		p.check(l.maintain(p.Context()))
 	})
+	for _, tally := range a.ledger.Tallies() {
+		defects = max(defects, tally.Counts.Total().Defective)
+	}
+	return defects
+}
+
+func TestHQTellsAnAgentFromAnImageThatItsTotalsAreOld(t *testing.T) {
+	t.Parallel()
+	if defects := defectsAfterAnImage(t, true); defects != 0 {
+		t.Errorf("ten labels had no defect, and now have %d", defects)
+	}
+}
+
+func TestAnAgentFromAnImageShowsNoSingleLabelToANewLeaderWhileItsNodesAreOff(t *testing.T) {
+	t.Parallel()
+	defects := defectsAfterAnImage(t, false)
+	knownissue.Expect(t, defects == 0, "ten labels had no defect, and now have %d", defects)
 }
 
 func TestRestartedAgentsTellEarlierLabelsWhileTheNodesAreOff(t *testing.T) {

@@ -40,7 +40,8 @@ func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (r
 		l.readClock(node, s, arrived, reading)
 		l.noteRun(s.Boot, s.Uptime, reading)
 		l.heard[node] = s.Boot
-		l.checkSerial(s.TotalsSerial)
+		l.Told.NodeShipped(node, s.TotalsSerial)
+		l.checkRecord()
 		if s.Run == l.run {
 			if err := l.take(node, s); err != nil {
 				return err

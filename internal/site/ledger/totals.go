@@ -7,13 +7,13 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
-	"time"
 
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/site/ledger/told"
 )
 
 const (
@@ -21,8 +21,6 @@ const (
 	totalsFormat = 1
 	// notBegun is later than any time.
 	notBegun = 1 << 52
-	// firstShipmentTimeout outlasts a node's failed shipment and its pause. If none has come by then, the nodes are off.
-	firstShipmentTimeout = 20 * time.Second
 )
 
 // totals is the record of the labels' totals that may leave the plant. Counting again would not give the same ones, so it
@@ -32,7 +30,8 @@ type totals struct {
 	Encoded     []byte `json:"encoded"`
 	// Since is the time on the steady clock from which it has every total that this agent has worked out.
 	Since int64 `json:"since"`
-	// Serial counts its changes. The nodes keep that, and so show an agent that its disk is an old one.
+	// Serial counts its changes. The nodes and HQ's leader keep that, and so show an agent that its disk is an old one.
+	// It starts at 1, so that a node which has heard of the record differs from one on a new disk.
 	Serial uint64 `json:"serial,omitempty"`
 	// Reported has the releases whose counts leave the plant.
 	Reported []savedRelease `json:"reported,omitempty"`
@@ -56,6 +55,7 @@ func readTotals(path string) (*totals, error) {
 		t.Totals, err = decodeTotals(t.Encoded)
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
+		t.Serial = max(t.Serial, 1)
 		return t, nil
 	}
 	return t, err
@@ -64,9 +64,11 @@ func readTotals(path string) (*totals, error) {
 func (l *Ledger) loadTotals() (err error) {
 	l.savedTotals, err = readTotals(l.totalsPath())
 	l.totals.Store(l.savedTotals)
+	l.Told = told.New(l.savedTotals.Serial)
 	l.resumeReports(l.savedTotals.Reported)
 	// Releases 1 to 3 worked their totals out anew all the time, and an upgrade must not take their labels from the gate.
 	if err == nil && hasEarlierIndex(l.Dir) {
+		l.Told = told.New(0)
 		_ = l.saveTotals(l.savedTotals.begun(0)) // maintain tries again
 	}
 	return err
@@ -119,6 +121,7 @@ func (t *totals) datedUpTo(now int64) *totals {
 
 // publishTotals records those that are this agent's turn, and then lets them leave. It needs the turn.
 func (l *Ledger) publishTotals(p *plan.Plan) error {
+	vouched := l.checkRecord()
 	t, now := l.totals.Load(), l.steadyNow()
 	started := now - (clock.Now() - l.openedAt).Milliseconds()
 	// Only a node shows whether the clock was set while the agent was off. If that went unnoticed, the record begins again.
@@ -130,11 +133,13 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 	if p != nil && !l.freshness.isBehind() {
 		turn := gate.Turn{
 			Agent: l.Self.Number(), Agents: len(l.unrevokedOtherAgents()) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts,
-			Since: t.Since, OtherSince: l.otherSince, OtherTells: l.otherTells(),
+			Since: t.Since, OtherSince: l.otherSince,
 		}
-		// An old disk looks like a restart. Only the other agent has the totals since, and only a node can say that there are any.
-		awaitsNode := !l.clockChecked.Load() && clock.Now()-l.loadedAt < firstShipmentTimeout
-		if l.freshness.isCopying() || awaitsNode {
+		if known, ok := l.Told.OtherKnownFor(clock.Now()); ok {
+			turn.OtherKnownSince = new(now - known.Milliseconds())
+		}
+		// An old disk looks like a restart. Only the other agent has the totals since, and only a receipt shows that there are none.
+		if l.freshness.isCopying() || !vouched {
 			turn.Since = max(turn.Since, started)
 		}
 		t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), l.evidence.unreported(p))
@@ -146,24 +151,18 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 	return l.saveTotals(t)
 }
 
-// checkSerial begins the record again if a node has heard of a later one. It needs the turn.
-func (l *Ledger) checkSerial(heard uint64) {
-	if t := l.totals.Load(); heard > t.Serial {
-		t = t.begun(notBegun)
-		t.Serial = heard
+// checkRecord begins the record again if it may lack totals that have left, and reports whether that is settled. It needs the turn.
+func (l *Ledger) checkRecord() (settled bool) {
+	t, record := l.totals.Load(), l.Told.Record(clock.Now()-l.loadedAt)
+	if serial := l.Told.Serial(); record == told.Old || serial > t.Serial {
+		t = new(*t)
+		t.Serial = serial
+		if record == told.Old {
+			t.Since = notBegun
+		}
 		_ = l.saveTotals(t) // maintain tries again
 	}
-}
-
-// OtherTold takes a reading of clock.Now at which HQ is known to have had counts from the other agent. It never waits.
-func (l *Ledger) OtherTold(at time.Duration) {
-	l.otherToldAt.Store(max(l.otherToldAt.Load(), int64(at)))
-}
-
-// otherTells reports whether the other agent has outlived its last answer to this one, and so is apart and not dead. It needs the turn.
-func (l *Ledger) otherTells() bool {
-	lastCopy := max(l.openedAt, l.totalsCopiedAt)
-	return len(l.unrevokedOtherAgents()) > 0 && time.Duration(l.otherToldAt.Load()) > lastCopy+tick+turnTimeout
+	return record != told.Unsure
 }
 
 func (l *Ledger) saveTotals(t *totals) (err error) {
@@ -173,6 +172,7 @@ func (l *Ledger) saveTotals(t *totals) (err error) {
 	if err == nil {
 		l.savedTotals = t
 	}
+	l.Told.Reached(t.Serial)
 	l.totals.Store(t) // a full disk must not hide a loss from HQ
 	return err
 }
@@ -181,7 +181,7 @@ func (l *Ledger) saveTotals(t *totals) (err error) {
 func (p *puller) copyTotals(got page) error {
 	p.otherRecounts = got.Recounting
 	if !got.More {
-		p.totalsCopiedAt = clock.Now()
+		defer p.Told.Copied(clock.Now())
 	}
 	if got.Totals == nil {
 		return nil

@@ -10,7 +10,6 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/platform/knownissue"
 )
 
 // awaitTold returns the defects in the line's total of so many labels, once that may leave the agent.
@@ -212,7 +211,13 @@ func TestAnAgentThatIsPutBackFromAnImageOfItsDiskShowsNoSingleLabel(t *testing.T
 	p.start(a, b, p.nodes[0])
 	p.label(a, slices.Concat(truth(0, 1), truth(11, 16), truth(21, 25)))
 	_, after := p.told(a)
-	knownissue.Expect(t, after == before, "ten labels had %d defects, and now have %d", before, after)
+	if after != before {
+		t.Errorf("ten labels had %d defects, and now have %d", before, after)
+	}
+	p.inTurn(a, func(l *Ledger) { l.loadedAt -= time.Minute })
+	if _, after := p.told(a); after != before {
+		t.Errorf("ten labels had %d defects, and a minute later have %d", before, after)
+	}
 }
 
 // plantWithTwoSteadyClocks has told ten labels. Its second agent began on a wrong clock, which has since been set right.
