@@ -142,8 +142,8 @@ func (a *app) commandsFor(err error, in labelImport) string {
 	for _, answer := range question.Answers {
 		fmt.Fprintf(&text, "\nIf %s:\n  %s", answer.If, a.commandLine("plant labels", in.path, slices.Concat(given, labelfile.Args(answer.Flags))))
 	}
-	if question.Answers[0].Flags[0].Name == labelfile.FlagIgnore {
-		text.WriteString("\nTo read a column instead, name it with --result-column, --part-column, --plant-column or the like.")
+	if slices.ContainsFunc(question.Answers[0].Flags, func(f labelfile.Flag) bool { return strings.HasSuffix(f.Name, "-column") }) {
+		text.WriteString("\nIf none of these fits, name the columns yourself, with --result-column, --part-column, --plant-column or the like.")
 	}
 	if !in.saveMapping && slices.ContainsFunc(question.Answers[0].Flags, func(f labelfile.Flag) bool { return f.Name != labelfile.FlagLine }) {
 		text.WriteString("\nAdd --save-mapping, and the plant reads every file with this header in the same way.")

@@ -119,9 +119,11 @@ func (f *File) checkNeeded() error {
 	_, plantNamed := f.mapping.Columns[Plant]
 	switch {
 	case lacks(Line) && f.options.Line == "":
-		return f.askLine()
+		return f.askLine(others)
 	case lacks(Part):
-		return f.askColumn(Part, among(f.holdsIDs), `no column is called "part"%s`, others)
+		likely := among(f.holdsIDs)
+		slices.SortStableFunc(likely, func(a, b int) int { return len(f.contents[b].counts) - len(f.contents[a].counts) })
+		return f.askColumn(Part, likely, `no column is called "part"%s`, others)
 	case lacks(Result):
 		return f.askColumn(Result, among(f.holdsWords), `no column is called "result"%s`, others)
 	case lacks(Plant) && f.mapping.Plant != "" && !plantNamed:

@@ -154,14 +154,15 @@ func wordAnswers(unknown []string, hasGood bool) (answers []Answer) {
 	return answers
 }
 
-func (f *File) askLine() error {
-	const cause = `the file does not say under "line" which production line made the part`
+// askLine takes what else is to be said of the header.
+func (f *File) askLine(more string) error {
+	const cause = `the file does not say under "line" which production line made the part%s`
 	line, lines := AnyLine, f.options.Known.Lines
 	if found := f.unused(func(i int) bool { return f.holdsAny(i, lines...) }); len(found) > 0 {
-		return f.askColumn(Line, found, cause)
+		return f.askColumn(Line, found, cause, more)
 	}
 	if len(lines) == 1 {
 		line = lines[0]
 	}
-	return ask([]Answer{answer(FlagLine, line, "the rows that name no line are all of %s", line)}, cause)
+	return ask([]Answer{answer(FlagLine, line, "the rows that name no line are all of %s", line)}, cause, more)
 }

@@ -80,7 +80,7 @@ func (f *File) readRow(cells []string) (row Row, _ error) {
 	row.SecondLook, faults[4] = f.readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
 	row.Model, faults[6] = f.readModel(plain(Model))
 	if row.Line = cmp.Or(plain(Line), f.options.Line); row.Line == "" {
-		faults[5] = f.askLine()
+		faults[5] = f.askLine("")
 	}
 	return row, cmp.Or(cmp.Or(faults[:]...), readable("part id", row.Part), readable("line", row.Line), readable("class", row.Class), row.Check())
 }

@@ -2,8 +2,10 @@ package labelfile
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -41,7 +43,7 @@ func (f *File) checkUnknown() error {
 	if len(unknown) == 0 {
 		return nil
 	}
-	harmless := Answer{If: "none of them says what the inspector found, or which part, line, plant or model a row is about"}
+	harmless := Answer{If: "no column that is left out says what the inspector found, or which part, line, plant or model a row is about"}
 	subject := "the columns"
 	if len(unknown) == 1 {
 		subject, harmless.If = "the column", f.quote(unknown...)+" says neither what the inspector found, nor which part, line, plant or model a row is about"
@@ -109,13 +111,20 @@ func (f *File) holdsAny(column int, names ...string) bool {
 
 // holdsWords is false for a column of dates, measurements or ids.
 func (f *File) holdsWords(column int) bool {
-	return slices.ContainsFunc(f.contents[column].commonest(), func(value string) bool { return !hasDigit(value) || isMark(value) })
+	values := f.contents[column].commonest()
+	words := where(values, func(i int) bool { return !hasDigit(values[i]) || len(values[i]) == 1 })
+	return 2*len(words) > len(values)
 }
 
+// holdsIDs is false for a column of times or measurements, and for one whose values mostly repeat.
 func (f *File) holdsIDs(column int) bool {
 	c := f.contents[column]
-	return 2*c.filled > f.rows && 2*len(c.counts) >= min(f.rows, maxValues) && !c.results
+	return 2*c.filled > f.rows && 2*len(c.counts) >= min(f.rows, maxValues) && !c.results && !slices.ContainsFunc(c.commonest(), timeOrMeasure().MatchString)
 }
+
+var timeOrMeasure = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(-?\d+[.,]\d+$|\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4}|\d\d?:\d\d)`)
+})
 
 func (f *File) isNumbered(column int) bool {
 	return !slices.ContainsFunc(f.contents[column].commonest(), func(value string) bool { return !allDigits(value) })

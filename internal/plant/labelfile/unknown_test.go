@@ -125,3 +125,10 @@ func TestKestrelsOwnFilesNeedNoMapping(t *testing.T) {
 		t.Errorf("a queue: got %q, %v", got, err)
 	}
 }
+
+func TestAHeaderWithNoKnownNameIsSettledInOneStep(t *testing.T) {
+	const text = "Data,Część,Linia,Wynik,Kontrola,Głębokość\n2026-03-02,A-1,l01,OK,wadliwy,1.5\n2026-03-02,A-2,l01,OK,dobry,0.25\n2026-03-13,A-3,l01,NOK,dobry,0\n"
+	if got := meanings(t, text, Options{Known: Known{Lines: []string{"l01"}}}); !slices.Contains(got, "A-1 defective, A-2 good, A-3 good") {
+		t.Errorf("the answers give %q", got)
+	}
+}
