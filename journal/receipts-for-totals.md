@@ -1,0 +1,32 @@
+# Totals and clock warnings wait for receipts
+
+## The problem
+
+Two totals that are worked out apart can differ by single labels, which HQ must not learn. An agent ruled that out by silence. [After an image](bugs/agent-from-an-image-shows-single-labels.md) it believed the first node that it heard, also one on a new disk.
+[Beside an agent that it could not hear](bugs/agents-that-are-apart-show-single-labels.md), it took a leader that had never heard that one for proof that it had told nothing.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| HQ commits each agent's serial number of totals | Weighed. It ends every case, if a total leaves only after the commit. That is up to one commit a second for each of 48 agents, in the path of the gate's evidence |
+| Without the leader's word, the record is lost | Weighed. After a power cut with the lines off, HQ would get no label of an earlier part. [That was once reported as a bug](bugs/restarted-agents-tell-no-labels-while-nodes-are-off.md) |
+| **The leader says what it has heard, and for how long it has listened** | Built. It commits nothing |
+
+A leader that has heard an agent's earlier boot has heard its last report, so its serial number settles whether the disk is old. The agent waits for HQ's first answer, which costs nothing, since totals go only there.
+A new leader cannot tell. Then a node must vouch for the record, by a number that it had before this start. Numbers now begin at 1, so a new disk's 0 vouches for nothing.
+
+For the other agent, the answers form a chain. A gap in it, or a leader that came during one, means that the other may have told totals until then. Hours and days with parts from before that get no total until the other has been copied or revoked. Later ones do.
+
+## The cost
+
+If one agent is dead, and the other restarts or is cut off while the leader changes, the rests of the last three hours wait for the dead one. So do late labels of older hours. The plant's own watch has them all.
+
+## What stays open
+
+An agent from an image still goes on if no other agent has the later totals, the leader is new, and every node is off or has shipped nothing since. Only the first option ends that, and it would slow every rollout's evidence to hide labels that name no part.
+
+## A node's clock
+
+[One late shipment looked like a slow clock](bugs/late-first-shipment-looks-like-a-wrong-clock.md), because a boot's first counted at once: an idle node sends no other. The agent now asks such a node to ship again, and the first counts like any other.
+A clock that is behind is therefore reported ten seconds later.
