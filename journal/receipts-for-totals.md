@@ -24,7 +24,7 @@ If one agent is dead, and the other restarts or is cut off while the leader chan
 
 ## What stays open
 
-An agent from an image still goes on if no other agent has the later totals, the leader is new, and every node is off or has shipped nothing since. Only the first option ends that, and it would slow every rollout's evidence to hide labels that name no part.
+An agent from an image still goes on if no other agent has the later totals, the leader is new, and every node is off, is put back too, or has shipped nothing since. Only the first option ends that, and it would slow every rollout's evidence to hide labels that name no part.
 
 ## A node's clock
 

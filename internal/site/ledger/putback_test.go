@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/knownissue"
 )
 
@@ -45,34 +44,28 @@ func TestANodeTellsAnAgentFromAnImageThatItsTotalsAreOld(t *testing.T) {
 	}
 }
 
-// defectsAfterAnImage puts a plant's only agent back while its node is off. The ten labels that it had told had no defect.
+// defectsAfterAnImage puts a plant's only agent and its node back. The ten labels that it had told had no defect.
 func defectsAfterAnImage(t *testing.T, sameLeader bool) int64 {
 	p := newPlant(t, 1, 1)
-	a := p.agents[0]
+	a, n := p.agents[0], p.nodes[0]
 	p.judge(0, 30, justNow)
 	p.told(a)
+	n.stop()
+	p.check(os.CopyFS(n.dir+".image", os.DirFS(n.dir)))
+	p.start(n)
 	p.copyDisk(a, a.dir+".image")
 	p.label(a, slices.Concat(truth(21, 26), truth(11, 16)))
 	p.awaitTold(a, 10)
 	if sameLeader {
 		p.earlierTotals = new(a.ledger.Told.Serial())
 	}
-	p.wipe(a)
-	p.wipe(p.nodes[0])
-	p.check(os.Rename(a.dir+".image", a.dir))
-	p.start(a)
-	p.await("the agent to load", func() bool { return !a.ledger.freshness.isReplaying() })
-	var defects int64
-	p.inTurn(a, func(l *Ledger) {
-		for _, label := range slices.Concat(truth(0, 1), truth(11, 16), truth(21, 25)) {
-			p.check(l.addLabels([]part.Entry{{Label: label, ID: l.nextID()}}))
-		}
-		l.loadedAt -= time.Minute
-		p.check(l.maintain(p.Context()))
-	})
-	for _, tally := range a.ledger.Tallies() {
-		defects = max(defects, tally.Counts.Total().Defective)
+	for _, m := range []*machine{a, n} {
+		p.wipe(m)
+		p.check(os.Rename(m.dir+".image", m.dir))
 	}
+	p.start(a, n)
+	p.label(a, slices.Concat(truth(0, 1), truth(11, 16), truth(21, 25)))
+	_, defects := p.told(a)
 	return defects
 }
 
@@ -83,7 +76,7 @@ func TestHQTellsAnAgentFromAnImageThatItsTotalsAreOld(t *testing.T) {
 	}
 }
 
-func TestAnAgentFromAnImageShowsNoSingleLabelToANewLeaderWhileItsNodesAreOff(t *testing.T) {
+func TestAnAgentAndItsNodesFromImagesShowANewLeaderNoSingleLabel(t *testing.T) {
 	t.Parallel()
 	defects := defectsAfterAnImage(t, false)
 	knownissue.Expect(t, defects == 0, "ten labels had no defect, and now have %d", defects)
