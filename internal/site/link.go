@@ -183,7 +183,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.Level = build.Level
 	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledgerStatus(), s.ledger.Witness()
 	s.reportAlarms(&e.Report.Agent)
-	e.Report.Agent.Lifts = s.ledger.Lifts()
+	e.Report.Agent.Lifts, e.Report.Agent.TotalsSerial = s.ledger.Lifts(), s.ledger.Told.Serial()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
 	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, WantTerms: e.WantTerms, KeysTold: plan.RunID(s.spares.toldRun.Load())}
@@ -204,9 +204,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 		s.logCopy.ask()
 	}
 	s.ledger.Witnessed(confirmation.Witnessed, confirmation.Epoch)
-	if confirmation.OtherTold != 0 {
-		s.ledger.OtherTold(sent - confirmation.OtherTold)
-	}
+	s.ledger.Told.HQAnswered(&confirmation, sent)
 	if confirmation.ClockUnix != 0 {
 		s.hqTime.set(time.Unix(confirmation.ClockUnix, 0))
 	}

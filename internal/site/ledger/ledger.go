@@ -36,6 +36,7 @@ import (
 	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/index"
 	"kestrel/internal/site/ledger/join"
+	"kestrel/internal/site/ledger/told"
 )
 
 const (
@@ -106,8 +107,8 @@ type Ledger struct {
 	published atomic.Pointer[seglog.Position]
 	// clockChecked says that a node's clock has been read since the agent started.
 	clockChecked atomic.Bool
-	// otherToldAt is the latest reading that OtherTold has had.
-	otherToldAt atomic.Int64
+	// Told has the receipts for the totals that have left. The agent gives it HQ's answers.
+	Told *told.Receipts
 	// recallDamaged brings the next scrub of the holds forward.
 	recallDamaged atomic.Bool
 	// sealing lets one goroutine at a time seal and merge.
@@ -175,7 +176,7 @@ type Ledger struct {
 	// rebuild has the index built again from the logs, and saveSoon brings the next checkpoint forward.
 	rebuild, saveSoon bool
 	// Readings of clock.Now.
-	openedAt, loadedAt, savedAt, agedAt, ageSavedAt, bindAfter, totalsCopiedAt time.Duration
+	openedAt, loadedAt, savedAt, agedAt, ageSavedAt, bindAfter time.Duration
 	// roomyAt is the state's Age when the disk last had no need of a warning, or when the agent started.
 	roomyAt time.Duration
 }
