@@ -108,6 +108,9 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [One rule for ids](one-rule-for-ids.md)
 - [Which column of a lab's file is the label](label-files.md)
 - [No column is left out unasked](unknown-columns.md)
+- [A label's answer is read off the labels that result](answers-from-the-resulting-labels.md)
+- [A restore writes newer edits again](restating-edits-in-a-restore.md)
+- [Totals and clock warnings wait for receipts](receipts-for-totals.md)
 - [What is open in records and labels](open-records.md)
 
 ## Frames, runners and stations
