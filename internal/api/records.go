@@ -101,12 +101,10 @@ type Token struct {
 	Plant   fleet.PlantID `json:"plant,omitempty"`
 	Created time.Time     `json:"created,omitzero"`
 	Revoked time.Time     `json:"revoked,omitzero"`
-	// Ousted is set for an admin token that neither it nor a token which stems from it has revoked.
+	// Ousted is set for an admin token that neither it nor a token which stems from it has revoked. Only replicas of release 5 read it.
 	Ousted bool `json:"ousted,omitempty"`
 	// Relearnt says that the revocation is from a history which HQ had lost.
 	Relearnt bool `json:"relearnt,omitempty"`
-	// Repeated says that its holder has revoked it in two histories, and that HQ has kept what it made.
-	Repeated bool `json:"repeated,omitempty"`
 	// Expires is set for a join token.
 	Expires time.Time `json:"expires,omitzero"`
 	// Hosts has those that an agent may enrol with. It is nil, and allows any, in a join-site token from before release 4.

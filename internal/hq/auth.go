@@ -36,6 +36,8 @@ func errBadToken() error {
 func (s *server) authorize(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
 	token, err := s.authenticate(state, r)
 	switch {
+	case allows(token.Role, need) && s.outlivesClosing(r, need):
+		return "", signon.ErrBetweenRuns
 	case allows(token.Role, need):
 		return token.Name, err
 	case errors.Is(err, signon.ErrEndedHere):
@@ -44,6 +46,25 @@ func (s *server) authorize(state *rollout.State, r *http.Request, need plan.Role
 		return "", err
 	}
 	return "", rpc.Errorf(http.StatusForbidden, "this needs the role %s, and the token %s has the role %s", need, token.Name, token.Role)
+}
+
+// run returns the run of HQ that a new session begins in.
+func (s *server) run() (_ plan.RunID, closed bool) {
+	now := s.machine.current.Load()
+	return now.Runs.Current, s.closed(now)
+}
+
+// outlivesClosing reports whether a session that began at a closed HQ asks the open one to make something lasting. If HQ then
+// found a lost ending of the person's sessions, it would have to void that. The session goes on for all else, since a
+// rollback that it has given to the closed HQ is decided only after the opening.
+func (s *server) outlivesClosing(r *http.Request, need plan.Role) bool {
+	bearer := pki.BearerToken(r.Header)
+	if need != plan.Admin && need != plan.Publisher || !signon.IsSession(bearer) {
+		return false
+	}
+	person, _ := s.signOn.Open(bearer)
+	_, closed := s.run()
+	return person.BetweenRuns && !closed
 }
 
 // authenticate returns the name and role behind the request's token or session. It asks the identity folder too, since

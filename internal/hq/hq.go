@@ -185,7 +185,7 @@ func open(cfg config.Machine) (*server, error) {
 	}
 	s.sized.Store(folder.size != 0)
 	if cfg.SignOn != nil {
-		s.signOn = signon.New(*cfg.SignOn, s.authority.SessionKey(), s.lastEnding, func() plan.RunID { return s.machine.state().Runs.Current })
+		s.signOn = signon.New(*cfg.SignOn, s.authority.SessionKey(), s.lastEnding, s.run)
 	}
 	var sources []modelstore.Source
 	for i := 1; i < len(cfg.Replicas); i++ {

@@ -1,6 +1,8 @@
 package rollout
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,7 +97,8 @@ func TestANewMachineTakesNoPlanKeyOlderThanItsPlantCanHave(t *testing.T) {
 	}
 }
 
-func TestAnAdminWhoRepeatsALostReplacementOfHerTokenKeepsTheNewOne(t *testing.T) {
+// A thief with her old token leaves the same entries.
+func TestAnAdminWhoRepeatsALostReplacementOfHerTokenLosesTheNewOne(t *testing.T) {
 	old := founded(t, grid(1, 1))
 	first := &office{t, old, request(nil).Time}
 	first.later(FirstAdmin, token("ann-1", plan.Admin))
@@ -106,8 +109,12 @@ func TestAnAdminWhoRepeatsALostReplacementOfHerTokenKeepsTheNewOne(t *testing.T)
 	o.does("ann-2", RevokeToken{FirstAdmin})
 	o.does("ann-2", token("omar", plan.Operator))
 	for _, way := range []Command{Bury{Plant: "p1", Copy: lost}, Diverge{Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}}} {
-		if s := commit(t, o.State, way); !s.Tokens["ann-2"].Revoked.IsZero() || !s.Tokens["omar"].Revoked.IsZero() {
-			t.Errorf("%T has locked them out", way)
+		s := commit(t, o.State, way)
+		if s.Tokens["ann-2"].Revoked.IsZero() || s.Tokens["omar"].Revoked.IsZero() {
+			t.Errorf("%T has left them in force", way)
+		}
+		if !slices.ContainsFunc(s.Beyond(o.State), func(e *api.Entry) bool { return strings.Contains(strings.Join(e.Details, "\n"), "hq admin-token") }) {
+			t.Errorf("after %T, the history names no way back in", way)
 		}
 	}
 }

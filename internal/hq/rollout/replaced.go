@@ -13,7 +13,7 @@ import (
 // the two histories, unless both have given one name to different things.
 func (d *draft) keepAdditions(replaced *State) {
 	before := d.State
-	void := d.usurpedIn(replaced.partingFrom(d.before, d.lastRun()))
+	void := replaced.partingFrom(d.before, d.lastRun()).usurped()
 	d.keepTokens(replaced, void)
 	d.keepVersions(replaced, void)
 	d.keepWebhooks(replaced, void)

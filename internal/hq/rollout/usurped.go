@@ -154,9 +154,8 @@ func (p parting) revoked() map[string]api.Token {
 		authors[e.By] = true
 	}
 	for name := range authors {
-		own := p.history.Tokens[name]
-		theirs, ended := p.ended.Tokens[own.Hash]
-		if ended && !own.Repeated && !theirs.Repeated && !slices.ContainsFunc(p.history.History, func(e *api.Entry) bool { return revokes(e, name, theirs.Revoked) }) {
+		theirs, ended := p.ended.Tokens[p.history.Tokens[name].Hash]
+		if ended && !slices.ContainsFunc(p.history.History, func(e *api.Entry) bool { return revokes(e, name, theirs.Revoked) }) {
 			tokens[name] = theirs
 		}
 	}
@@ -196,43 +195,13 @@ func (p parting) follow(revoked map[string]api.Token) usurped {
 	return u
 }
 
-// usurpedIn returns what is void. If that would leave no admin, it spares those who have replaced their token in both
-// histories, as an admin does whose new token HQ has lost.
-func (d *draft) usurpedIn(p parting) usurped {
-	revoked := p.revoked()
-	all := p.follow(revoked)
-	hasRevoked := func(t api.Token) bool {
-		return slices.ContainsFunc(all.entries, func(e *api.Entry) bool { return revokes(e, t.Name, t.Revoked) })
-	}
-	for _, t := range slices.AppendSeq(slices.Collect(maps.Values(d.Tokens)), maps.Values(p.history.Tokens)) {
-		if own, known := p.history.TokenWith(t.Hash); known {
-			if t = own; all.makers[t.Name] != "" {
-				continue
-			}
-		}
-		if t.Role == plan.Admin && !p.ended.HasToken(t.Hash) && (t.Revoked.IsZero() || hasRevoked(t)) {
-			return all
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(revoked)) {
-		if t := p.history.Tokens[name]; !revoked[name].Ousted && !t.Ousted && hasRevoked(t) {
-			delete(revoked, name)
-			// Recorded, or an admin who comes later would turn the decision.
-			held, _ := d.TokenWith(t.Hash)
-			held.Repeated = true
-			d.put(Patch{Records: trust.Records{Tokens: map[string]api.Token{held.Name: held}}})
-		}
-	}
-	u := p.follow(revoked)
-	for _, name := range slices.Sorted(maps.Keys(missing(all.makers, u.makers))) {
-		d.detail("%s has made the token %s with access that another history had ended: revoke that unless you know who holds it", all.makers[name], name)
-	}
-	return u
-}
+// usurped returns what is void. An admin who repeats a lost replacement of her token leaves the same entries as a thief
+// who has the old one, so neither is spared.
+func (p parting) usurped() usurped { return p.follow(p.revoked()) }
 
 // endUsurped revokes the tokens that are void, and removes such webhooks.
 func (d *draft) endUsurped(p parting) {
-	u, before := d.usurpedIn(p), len(d.patches)
+	u, before := p.usurped(), len(d.patches)
 	for _, name := range slices.Sorted(maps.Keys(u.makers)) {
 		made := p.history.Tokens[name]
 		if held, _ := d.TokenWith(made.Hash); held.Revoked.IsZero() {

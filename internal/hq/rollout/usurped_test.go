@@ -116,7 +116,7 @@ func TestARevokedAdminDoesNotPassForTheLastOneWhenTheOthersHaveNewTokens(t *test
 	wantTokens(t, findings(t, o.State, lost.State), map[string]bool{"heir": false})
 }
 
-func TestAdminsWhoAllRepeatALostReplacementKeepTheirTokens(t *testing.T) {
+func TestAdminsWhoAllRepeatALostReplacementLoseTheirTokens(t *testing.T) {
 	lost, o := parted(t, commit(t, founded(t, grid(1, 1)), token("bob", plan.Admin), token("leaver", plan.Admin)))
 	for suffix, history := range map[string]*office{"-1": lost, "-2": o} {
 		history.later("bob", token("bob"+suffix, plan.Admin), RevokeToken{"bob"})
@@ -124,7 +124,7 @@ func TestAdminsWhoAllRepeatALostReplacementKeepTheirTokens(t *testing.T) {
 	}
 	found := findings(t, o.State, lost.State)
 	delete(found, "a restore") // which brings their first replacements back
-	wantTokens(t, found, map[string]bool{"ann-2": true, "bob-2": true})
+	wantTokens(t, found, map[string]bool{"ann-2": false, "bob-2": false})
 }
 
 func TestARevocationSparesWhatALostHistoryHadMadeBeforeIt(t *testing.T) {
@@ -182,13 +182,13 @@ func TestARevocationThatHQHasOnlyFoundVoidsNothingInABackupFromBeforeIt(t *testi
 	wantTokens(t, findings(t, restoreOver(t, backup, onOldDisks), onOldDisks), map[string]bool{"ann": true})
 }
 
-func TestALaterAdminCostsTheLastOneNoToken(t *testing.T) {
+func TestALockedOutAdminKeepsTheTokenThatSheMakesAtAReplica(t *testing.T) {
 	lost, o := parted(t, founded(t, grid(1, 1)))
 	lost.later(FirstAdmin, token("ann-1", plan.Admin), RevokeToken{FirstAdmin})
 	o.later(FirstAdmin, token("ann-2", plan.Admin), RevokeToken{FirstAdmin})
 	o.State = findings(t, o.State, lost.State)["a list"]
 	o.later(api.ByIdentity, token("bob", plan.Admin))
-	wantTokens(t, findings(t, o.State, lost.State), map[string]bool{"ann-2": true})
+	wantTokens(t, findings(t, o.State, lost.State), map[string]bool{"ann-2": false, "bob": true})
 }
 
 func TestARevocationThatIsLostTwiceStillVoidsWhatTheOpenRunHasMade(t *testing.T) {

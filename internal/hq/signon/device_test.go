@@ -75,7 +75,7 @@ func strictProvider(t *testing.T, device, token way, identity string) *Provider 
 	cfg := config.SignOn{
 		Issuer: server.URL, ClientID: "kestrel", ClientSecret: "secret", GroupsClaim: "groups", Groups: map[plan.Role][]string{plan.Operator: {"ops"}},
 	}
-	return New(cfg, [32]byte{1}, func(...string) plan.Epoch { return 1 }, func() plan.RunID { return 1 })
+	return New(cfg, [32]byte{1}, func(...string) plan.Epoch { return 1 }, func() (plan.RunID, bool) { return 1, false })
 }
 
 func TestTheDeviceFlowSendsTheSecretAsTheProviderWantsItAndKeepsAnUnverifiedAddress(t *testing.T) {
@@ -94,7 +94,7 @@ func TestTheDeviceFlowSendsTheSecretAsTheProviderWantsItAndKeepsAnUnverifiedAddr
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got, err := p.Open(session.Token); err != nil || got != (Person{"u1@127.0.0.1", "ann@example.com", plan.Operator, 1, got.Expires, "u1@127.0.0.1", 1}) {
+			if got, err := p.Open(session.Token); err != nil || got != (Person{"u1@127.0.0.1", "ann@example.com", plan.Operator, 1, got.Expires, "u1@127.0.0.1", 1, false}) {
 				t.Errorf("got %+v, %v", got, err)
 			}
 		})
@@ -118,7 +118,7 @@ func TestAnIDTokenForNobodyOrForAnotherClientIsRefused(t *testing.T) {
 }
 
 func TestASessionEndsWithItsAccountWhateverItsAddress(t *testing.T) {
-	p := New(config.SignOn{}, [32]byte{1}, func(...string) plan.Epoch { return 0 }, func() plan.RunID { return 1 })
+	p := New(config.SignOn{}, [32]byte{1}, func(...string) plan.Epoch { return 0 }, func() (plan.RunID, bool) { return 1, false })
 	if person, err := p.Open(p.begin("robert@example.com", "u1@host", "", plan.Operator).Token); person.Claimed != "u1@host" || err != nil {
 		t.Errorf("the session ends with %q and %q: %v", person.Name, person.Claimed, err)
 	}

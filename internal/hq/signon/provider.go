@@ -34,14 +34,14 @@ type Provider struct {
 	aead   cipher.AEAD
 	// lastEnding returns the latest epoch at which the sessions of one of the names were ended.
 	lastEnding func(names ...string) plan.Epoch
-	// run returns the run that HQ is in.
-	run func() plan.RunID
+	// run returns the run that HQ is in, or the last that it knows of while it is closed.
+	run func() (_ plan.RunID, closed bool)
 	// waiting has a place for each command line that may wait for its person.
 	waiting chan struct{}
 }
 
 // New calls nobody, so HQ starts while the provider is down. The key must be the same on every replica.
-func New(cfg config.SignOn, key [32]byte, lastEnding func(names ...string) plan.Epoch, run func() plan.RunID) *Provider {
+func New(cfg config.SignOn, key [32]byte, lastEnding func(names ...string) plan.Epoch, run func() (_ plan.RunID, closed bool)) *Provider {
 	return &Provider{config: cfg, client: &http.Client{Timeout: providerTimeout}, aead: newAEAD(key), lastEnding: lastEnding, run: run, waiting: make(chan struct{}, maxWaiting)}
 }
 

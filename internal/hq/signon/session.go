@@ -34,6 +34,8 @@ type Person struct {
 	Subject string `json:"subject,omitempty"`
 	// Run is the run of HQ in which the session began. Release 4 noted none.
 	Run plan.RunID `json:"run,omitempty"`
+	// BetweenRuns says that HQ was closed then, so that Run is not the one which opened next.
+	BetweenRuns bool `json:"between_runs,omitempty"`
 }
 
 // Login returns what the history keeps of the session.
@@ -46,7 +48,7 @@ func (p *Provider) begin(name, subject, claimed string, role plan.Role) api.Sess
 	expires := time.Now().Add(pki.SessionLife).Truncate(time.Second)
 	claimed = cmp.Or(claimed, subject)
 	person := Person{Name: name, Subject: subject, Claimed: claimed, Role: role}
-	person.Run = p.run() // read first, since a run opens with the endings that HQ has found
+	person.Run, person.BetweenRuns = p.run() // read first, since a run opens with the endings that HQ has found
 	person.Epoch = p.lastEnding(name, claimed)
 	return api.Session{Name: name, Role: role, Expires: expires, Token: sessionPrefix + p.seal("session", person, expires)}
 }
@@ -57,6 +59,9 @@ func IsSession(token string) bool { return strings.HasPrefix(token, sessionPrefi
 var (
 	// ErrEnded is the refusal of a session that has expired or been revoked, or that never was one.
 	ErrEnded = rpc.Errorf(http.StatusUnauthorized, "the sign-on has ended: sign in again, on the command line with kestrel login")
+	// ErrBetweenRuns is the refusal of a session whose tokens, webhooks and versions HQ could later take for a thief's.
+	ErrBetweenRuns = rpc.Errorf(http.StatusUnauthorized, "this sign-on began while HQ was closed, so it can no longer administer or publish: "+
+		"sign in again, on the command line with kestrel login")
 	// ErrEndedHere is the ErrEnded of a session that a replica with another clock or state may still take.
 	ErrEndedHere = fmt.Errorf("%w", ErrEnded)
 )
