@@ -137,9 +137,10 @@ func (l *Line) Unheard() (list []api.Obstacle) {
 
 // age returns that of the newest report.
 func (l *Line) age() (age time.Duration) {
+	found := false
 	for i := range l.Nodes {
-		if i == 0 || l.Nodes[i].Age < age {
-			age = l.Nodes[i].Age
+		if n := &l.Nodes[i]; !n.NotBuilt && (!found || n.Age < age) {
+			age, found = n.Age, true
 		}
 	}
 	return age

@@ -144,9 +144,17 @@ func (n *Node) cause() health.Cause {
 func (n *Node) Status() api.NodeStatus {
 	return api.NodeStatus{
 		ID: n.ID, State: n.State(), Intended: n.Intent.Version, Version: n.Report.Serving, Second: n.Report.Second,
-		Epoch: n.Report.Epoch, Age: Seconds(n.Age), Reason: n.Trouble(), Cause: n.cause(), Maintenance: n.Maintenance,
-		Awaited: n.Awaited() && !n.Cloned, NotBuilt: n.NotBuilt,
+		Epoch: n.Report.Epoch, Age: Seconds(n.shownAge()), Reason: n.Trouble(), Cause: n.cause(), Maintenance: n.Maintenance,
+		Awaited: n.Awaited() && !n.Cloned, NotBuilt: n.NotBuilt, Unheard: !n.Heard && !n.NotBuilt,
 	}
+}
+
+// shownAge gives none to a machine that has never existed, however long the observer has been listening.
+func (n *Node) shownAge() time.Duration {
+	if n.NotBuilt {
+		return 0
+	}
+	return n.Age
 }
 
 // Seconds returns a duration as the views give it.

@@ -35,7 +35,7 @@ type LineAlarm struct {
 // Warning is one kind of trouble at one site agent, or on one line.
 type Warning struct {
 	Obstacle
-	// Kind is records_deleted, disk_low, disk_slow, catching_up, ids_reused, labels_unmatched, node_clock or diverged.
+	// Kind is records_deleted, disk_low, disk_slow, catching_up, ids_reused, labels_unmatched, node_clock, copy_lags or diverged.
 	// A line's is late_verdicts, doubtful_frames, doubtful_model, stand_in, unconfirmed_plan, unknown_names, scores_moved or mates_disagree.
 	Kind string `json:"kind"`
 }
@@ -62,8 +62,10 @@ type NodeStatus struct {
 	Impairments []health.Impairment `json:"impairments,omitempty"`
 	// Awaited marks an unknown node that is not overdue: the leader or agent has only just begun to listen.
 	Awaited bool `json:"awaited,omitempty"`
-	// NotBuilt marks an unknown node that has never enrolled.
+	// NotBuilt marks an unknown node that has never enrolled. Its Age is zero.
 	NotBuilt bool `json:"not_built,omitempty"`
+	// Unheard marks one that has enrolled, and that this leader or agent has not heard. Age is then how long that has lasted.
+	Unheard bool `json:"unheard,omitempty"`
 	// Models is set on a line with several model names. It has the version that the node serves under each that is loaded.
 	// The fields above are then those of the name that most needs attention.
 	Models map[string]plan.Version `json:"models,omitzero"`
@@ -76,7 +78,7 @@ type LineStatus struct {
 	// Intended is the version that the plan wants there, and Versions those that its nodes are known to serve.
 	Intended plan.Version   `json:"intended,omitempty"`
 	Versions []plan.Version `json:"versions,omitempty"`
-	// Age is that of the newest report from any of its nodes.
+	// Age is that of the newest report from any of its nodes. It is zero if none has enrolled.
 	Age float64 `json:"age_s"`
 	// Silent marks an unknown line whose nodes do not answer their site agents. Nobody can tell off from cut off.
 	Silent bool `json:"silent,omitempty"`

@@ -61,7 +61,7 @@ type PlantStatus struct {
 	// State is unknown without a fresh report from either agent, and pending until one has the newest plan.
 	State health.State `json:"state"`
 	Epoch plan.Epoch   `json:"epoch"`
-	// Age is that of the newest report over the plant's link.
+	// Age is that of the newest report over the plant's link. It is zero if the plant is not built.
 	Age    float64 `json:"age_s"`
 	Reason string  `json:"reason,omitempty"`
 	// Awaited, Maintenance and NotBuilt are as for a node, and hold for all of the plant.

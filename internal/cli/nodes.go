@@ -45,7 +45,7 @@ func nodeTable(p *page, nodes []api.NodeStatus) {
 		}
 		rows = append(rows, []span{
 			plain.of("%s", n.ID), toneOf(words.NodeTone(n)).of("%s", n.State), serving,
-			plain.of("%d", n.Epoch), plain.of("%s ago", words.Seconds(n.Age)), plain.of("%s", n.Reason),
+			plain.of("%d", n.Epoch), plain.of("%s", words.LastHeard(n)), plain.of("%s", n.Reason),
 		})
 	}
 	p.table("", rows)
@@ -116,7 +116,11 @@ func censusTable(p *page, title string, names []string, census func(group string
 			}
 		}
 		serving := plain.of("%s", c.Serving())
-		if len(c.Versions)+c.Parked == 0 {
+		switch {
+		case len(c.Versions)+c.Parked > 0:
+		case c.Built == 0 && c.States[health.Unknown] == c.Nodes:
+			serving = faint.of("never heard")
+		default:
 			serving = alarm.of("unknown for %s", words.Seconds(c.Heard))
 		}
 		if row = append(row, serving); note != nil {

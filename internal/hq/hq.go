@@ -70,7 +70,7 @@ type server struct {
 	copies     singleflight.Group
 	sealer     *sealer
 	// reading admits one plant's copy at a time, since each takes as much memory as the state.
-	reading sync.Mutex
+	reading clock.Mutex
 	// stopping is closed when the replica begins to stop.
 	stopping <-chan struct{}
 	// generation is that of this set of replicas. superseded hears of a later one.

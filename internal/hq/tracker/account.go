@@ -98,6 +98,7 @@ func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
 		if silence := r.silenceInPlant(id); !row.Heard && silence >= row.Limit {
 			row.Age, row.Down = max(row.Age, silence), true
 		}
+		row.Contact = r.sinceEnrolment(s, row.Contact, string(id), r.now)
 		row.NotBuilt = !n.enrolled && n.ID == "" && !mayHaveForgotten(s, id.Plant())
 	}
 	if about := row.Report.About; about != "" && s.Models[about].Version == "" {
@@ -156,7 +157,27 @@ func (t *Tracker) contact(s *rollout.State, p *plant, taken, now time.Duration) 
 func (t *Tracker) plantContact(s *rollout.State, id fleet.PlantID, now time.Duration) account.Contact {
 	p := t.plant(id)
 	taken, _ := p.newest()
-	return t.contact(s, p, taken, now)
+	c := t.contact(s, p, taken, now)
+	if agents := t.enrolment(s).agents[id]; !c.Heard && len(agents) > 0 {
+		longest := time.Duration(0)
+		for _, number := range agents {
+			longest = max(longest, t.sinceEnrolment(s, c, agentName(id, number), now).Age)
+		}
+		c.Age = longest
+	}
+	return c
+}
+
+// sinceEnrolment counts the silence of a machine that this leader has not heard from its enrolment at the earliest.
+// Another leader's clock may have dated that, which changes only how soon the machine is called overdue.
+func (t *Tracker) sinceEnrolment(s *rollout.State, c account.Contact, name string, now time.Duration) account.Contact {
+	if c.Heard {
+		return c
+	}
+	if enrolledFor := t.wall(now).Sub(s.Machines[name].Enrolled); enrolledFor >= 0 && !s.Machines[name].Enrolled.IsZero() {
+		c.Age = min(c.Age, enrolledFor)
+	}
+	return c
 }
 
 // notBuilt reports whether no machine of the plant has ever been seen.

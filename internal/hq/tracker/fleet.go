@@ -234,7 +234,7 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 	}
 	switch {
 	case t.notBuilt(s, roster.ID):
-		view.State, view.NotBuilt, view.Reason = health.Unknown, true, "no machine has enrolled yet"
+		view.State, view.NotBuilt, view.Age, view.Reason = health.Unknown, true, 0, "no machine has enrolled yet"
 	case contact.Silent():
 		view.State, view.Reason = health.Unknown, silence(string(roster.ID), contact.Age)
 	case !contact.Fresh():
@@ -267,6 +267,8 @@ func (t *Tracker) Warnings(s *rollout.State, id fleet.PlantID, now time.Duration
 			if !s.Knows(id, g.Plans()...) {
 				reason := "has a plan from a history that HQ has lost, so its plant gets no other: see 'kestrel hq rejoin " + string(id) + " --dry-run'"
 				all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(name), Reason: reason}, Kind: "diverged"})
+			} else if reason := g.copyTrouble(s); reason != "" {
+				all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(name), Reason: reason}, Kind: "copy_lags"})
 			}
 		}
 	}
@@ -285,11 +287,9 @@ func (t *Tracker) agents(s *rollout.State, id fleet.PlantID, now time.Duration) 
 	}
 	for _, number := range slices.Sorted(maps.Keys(agents)) {
 		g := agents[number]
-		row := account.Agent(number, t.contact(s, p, g.taken, now), g.Shown(), s.Epoch)
+		row := account.Agent(number, t.sinceEnrolment(s, t.contact(s, p, g.taken, now), agentName(id, number), now), g.Shown(), s.Epoch)
 		row.Skew, row.Trouble = seconds(g.skew), g.Fetch.Trouble
-		if row.CopyLacks = s.Seq; g.Copy != nil && s.Continues(g.Copy.Head) {
-			row.CopyLacks -= g.Copy.Seq
-		}
+		row.CopyLacks = copyLacks(s, g.Copy)
 		rows = append(rows, row)
 	}
 	return rows

@@ -87,6 +87,7 @@ type agent struct {
 	// fetch is the first report of its current download, and fetchAt when that came.
 	fetch   health.Fetch
 	fetchAt time.Duration
+	copyLag copyLag
 }
 
 func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
@@ -114,6 +115,7 @@ func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
 	if taken > g.taken {
 		g.skew = skew(a.Report.Agent.ClockUnix, a.Wall, now-taken)
 	}
+	g.copyLag.note(s, a.Report.Agent.Copy, now)
 	g.Agent, g.taken, g.wallAtZero = a.Report.Agent, taken, time.Unix(a.Report.Agent.ClockUnix, 0).Add(-now)
 	p.measure(g, now)
 }

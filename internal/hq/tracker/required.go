@@ -232,7 +232,7 @@ func (in *inspection) checkNode(n *account.Node, runs bool, counted time.Duratio
 	switch {
 	case in.seen[id]:
 	case n.Silent():
-		in.block(&in.silent, string(id), func() string { return silence(string(id), n.Age) })
+		in.block(&in.silent, string(id), func() string { return silenceOrAbsence(string(id), n.Age, n.NotBuilt) })
 		in.silence = max(in.silence, n.Age)
 	case !n.Heard:
 		in.block(&in.others, string(id), func() string { return fmt.Sprintf("%s has yet to report to HQ's new leader", id) })

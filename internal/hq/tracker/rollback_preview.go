@@ -44,7 +44,7 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v, to plan.Version, now time
 			}
 		}
 		if contact := t.plantContact(s, plant.ID, now); len(unheard) > 0 && !contact.Fresh() {
-			p.Silent = append(p.Silent, api.Obstacle{Scope: fleet.Scope(plant.ID), Reason: silence(string(plant.ID), contact.Age)})
+			p.Silent = append(p.Silent, api.Obstacle{Scope: fleet.Scope(plant.ID), Reason: silenceOrAbsence(string(plant.ID), contact.Age, t.notBuilt(s, plant.ID))})
 		} else {
 			p.Unheard = append(p.Unheard, unheard...)
 		}

@@ -25,6 +25,14 @@ func silence(id string, age time.Duration) string {
 	return fmt.Sprintf("no report from %s for %s", id, roughly(age))
 }
 
+// silenceOrAbsence gives no time for what has never enrolled.
+func silenceOrAbsence(id string, age time.Duration, notBuilt bool) string {
+	if notBuilt {
+		return fmt.Sprintf("no report from %s, which has not enrolled yet", id)
+	}
+	return silence(id, age)
+}
+
 func roughly(d time.Duration) string { return account.Roughly(d) }
 
 func seconds(d time.Duration) float64 { return account.Seconds(d) }

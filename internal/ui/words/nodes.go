@@ -45,23 +45,38 @@ type Census struct {
 	Versions map[plan.Version]int
 	// Parked counts the nodes that wait for a station to ask for one of their models.
 	Parked int
-	// Heard is the age of the newest report.
+	// Built counts the nodes that have enrolled, and Heard is the age of their newest report.
+	Built int
 	Heard float64
 }
 
 // TakeCensus counts the nodes.
 func TakeCensus(nodes []api.NodeStatus) Census {
 	c := Census{Nodes: len(nodes), States: map[health.State]int{}, Versions: map[plan.Version]int{}}
-	for i, n := range nodes {
+	for _, n := range nodes {
 		c.States[n.State]++
 		if n.State != health.Unknown {
 			c.count(n)
 		}
-		if i == 0 || n.Age < c.Heard {
+		if n.NotBuilt {
+			continue
+		}
+		if c.Built++; c.Built == 1 || n.Age < c.Heard {
 			c.Heard = n.Age
 		}
 	}
 	return c
+}
+
+// LastHeard says when a node last reported.
+func LastHeard(n api.NodeStatus) string {
+	switch {
+	case n.NotBuilt:
+		return "never"
+	case n.Unheard:
+		return "not in " + Seconds(n.Age)
+	}
+	return Seconds(n.Age) + " ago"
 }
 
 // Complete adds the nodes that a brief status has only in its totals.
