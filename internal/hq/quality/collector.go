@@ -25,7 +25,7 @@ func replaced(tallies []health.Tally, t *health.Tally) ([]health.Tally, bool) {
 	var covered health.Tally
 	for i := range tallies {
 		switch old := &tallies[i]; {
-		case old.Equal(t), old.Key != t.Key && covers(old, t):
+		case old.Equal(t), fitsLabelsBetter(old, t), old.Key != t.Key && covers(old, t):
 			return tallies, false
 		case covers(t, old):
 			covered.Add(old)
@@ -35,6 +35,22 @@ func replaced(tallies []health.Tally, t *health.Tally) ([]health.Tally, bool) {
 		return tallies, false
 	}
 	return sorted(append(slices.DeleteFunc(slices.Clone(tallies), func(old health.Tally) bool { return covers(t, &old) }), *t)), true
+}
+
+// fitsLabelsBetter reports whether two tallies differ only in which parts they have, and a has more of those that bear the labels.
+// Parts leave a plant in batches, and its two agents may have put other parts in the last one. The figures would otherwise
+// depend on which agent was heard last.
+func fitsLabelsBetter(a, b *health.Tally) bool {
+	if a.Key != b.Key || a.Counts.Parts() != b.Counts.Parts() {
+		return false
+	}
+	withPartsOfA, ofA := *b, a.Counts.Cells()
+	var lead int64
+	for k, cell := range withPartsOfA.Counts.Cells() {
+		lead += min(ofA[k].Judged, cell.Labelled) - min(cell.Judged, cell.Labelled)
+		cell.Judged, cell.PartRuns = ofA[k].Judged, ofA[k].PartRuns
+	}
+	return lead > 0 && withPartsOfA.Equal(a)
 }
 
 // Collector is what a leader has heard since it began from the log. The zero value is ready. It is not safe for concurrent use.
