@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/platform/build"
 )
 
@@ -77,4 +79,43 @@ func TestAnUpgradedHQCanGoBackWhileNothingNeedsLevel1(t *testing.T) {
 		m.awaitWhole()
 	}
 	m.rollBackAndWait("v2")
+}
+
+func TestASettingOfLevel1WaitsForEveryReplicaAndThenKeepsTheLastReleaseOut(t *testing.T) {
+	m := upOnLastRelease(t, setup{fleet: onePlant})
+	views := m.file("views.yaml", m.fleetText(strings.Replace(onePlant, "nodes: 2", "nodes: 2, cameras: {views: 1}", 1)))
+	m.upgrade("hq/1", "hq/2")
+	m.upgradeCommands("desks")
+	// A leader of the last release would refuse the file for its unknown field.
+	m.await(func() error {
+		if m.leader() != "hq/3" {
+			return nil
+		}
+		m.stopCleanly("hq/3")
+		m.boot("hq/3")
+		return errors.Join(errors.New("hq/3 leads"), m.AwaitReplicas(t.Context()))
+	})
+	refused := func(why string) {
+		t.Helper()
+		m.exits(1, "fleet", "apply", views).says("needs level 1", why)
+		if m.fleetLevel() != 0 || strings.Contains(m.run("fleet", "get").stdout, "views") {
+			t.Fatal("the refused file has changed the fleet")
+		}
+	}
+	refused("hq/3 runs an earlier release")
+	m.stopCleanly("hq/3")
+	refused("hq/3 does not answer")
+
+	m.file(filepath.Join("machines", "hq/3", "upgraded"), "")
+	m.boot("hq/3")
+	must(t, m.AwaitReplicas(t.Context()))
+	m.run("fleet", "apply", views).says("raises the fleet to level 1")
+	m.step("the plant, still on the last release, follows the plan")
+	m.awaitStamp(fleet.Everything, "v1", m.view().Epoch)
+	m.stopCleanly("hq/3")
+	refusesAsNewer(t, filepath.Join(m.programs, "last"), "hq", "--config", m.process("hq/3").Config)
+	m.step("no further command needs every replica")
+	m.run("fleet", "apply", m.file("views.yaml", m.fleetText(strings.Replace(onePlant, "nodes: 2", "nodes: 2, cameras: {views: 1, ids_come_round: true}", 1))))
+	m.boot("hq/3")
+	m.awaitWhole()
 }
