@@ -14,6 +14,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [What outlives a restore](what-outlives-a-restore.md)
 - [Drills and backups that harm nothing](drills-and-backups.md)
 - [Following the recovery manual](following-the-manual.md)
+- [Levels: when HQ may store what the last release would drop](levels.md)
 - [What HQ cannot do](limits-of-hq.md)
 - [The leads on HQ](leads-on-hq.md)
 
@@ -167,6 +168,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [The fleet file back, a release's report, MLflow and the image](fleet-files-mlflow-and-images.md)
 - [A line's own watch](line-watch.md)
 - [Pages that said less than was known](what-the-pages-knew.md)
+- [Pages that read one field too few](pages-that-read-one-field.md)
+- [One word for each thing](one-word-for-each-thing.md)
 - [The control room is a client of the API, and polls](control-room.md)
 - [A plant's pages for its quality engineers](plant-pages.md)
 - [Buttons that act once](acting-once.md)

@@ -136,7 +136,7 @@ func (n *node) serveStart(_ context.Context, from pki.Name, command poll.Start) 
 	return api.Receipt{Audit: api.Audit{Order: api.Order{Kind: d.Kind, Node: d.Node, Reason: d.Reason}, Time: d.Time, By: d.By}}, nil
 }
 
-// watchStart says so while the node waits to start, and afterwards keeps the addresses of its fellows' names current.
+// watchStart says so while the node waits to start, and afterwards keeps the addresses of the plant's other nodes current.
 func (n *node) watchStart(ctx context.Context) {
 	for pause := swap.StartPatience + poll.Window; clock.Sleep(ctx, pause); pause = namesCheck {
 		n.mu.Lock()

@@ -43,7 +43,7 @@ const (
 	fewNodes = 4
 )
 
-// Hail is an order to send the node's Fellow to each address, and to hand each answer to HailAnswered. A call that is still
+// Hail is an order to send the node's PlantNode to each address, and to hand each answer to HailAnswered. A call that is still
 // under way is to go on instead. The zero Hail is none, and each new one has a new Round.
 type Hail struct {
 	Round uint64

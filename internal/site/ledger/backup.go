@@ -74,7 +74,7 @@ func (l *Ledger) hasDamagedRecall() bool {
 }
 
 // addFiles checks each log that it copies. The counts come first, so that the logs have all that is in them. Records may
-// expire meanwhile, so the history and the holds come after them: those then have the gap, or the passes.
+// expire meanwhile, so the history and the recalls come after them: those then have the gap, or the passes.
 func (l *Ledger) addFiles(ctx context.Context, w *backup.Writer, folder string) error {
 	addLog := func(name string, log *archive.Log) error {
 		return log.EachFile(func(file string, content *io.SectionReader) error {

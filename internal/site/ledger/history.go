@@ -62,7 +62,7 @@ type history struct {
 	Released map[plan.Version]Release `json:"releases"`
 	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
 	Forgotten plan.Epoch `json:"forgotten,omitempty"`
-	// RecallEnds has the end of each file that this agent's holds should have.
+	// RecallEnds has the end of each file that this agent's recalls should have.
 	RecallEnds map[plan.Version][]seglog.Position `json:"hold_ends"`
 	// NeverCopied says that the agent began on an empty disk, and has not reached the end of the others' logs since.
 	NeverCopied bool `json:"never_copied,omitempty"`

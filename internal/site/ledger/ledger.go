@@ -109,7 +109,7 @@ type Ledger struct {
 	clockChecked atomic.Bool
 	// Told has the receipts for the totals that have left. The agent gives it HQ's answers.
 	Told *told.Receipts
-	// recallDamaged brings the next scrub of the holds forward.
+	// recallDamaged brings the next scrub of the recalls forward.
 	recallDamaged atomic.Bool
 	// sealing lets one goroutine at a time seal and merge.
 	sealing sync.Mutex
@@ -164,7 +164,7 @@ type Ledger struct {
 	expiring map[string]progress
 	// otherRecounts says that the other agent takes no turn with the totals, although it answers.
 	otherRecounts bool
-	// recallLosses counts the times that a hold was found to have lost blocks.
+	// recallLosses counts the times that a recall was found to have lost blocks.
 	recallLosses int
 	// folder is Dir as it was when the ledger was opened, and free measures the room on its disk.
 	folder fs.FileInfo

@@ -152,7 +152,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	return p, err
 }
 
-// readRecall fills a page from a hold. Damage goes into the history, so that the caller's traces name it too.
+// readRecall fills a page from a recall. Damage goes into the history, so that the caller's traces name it too.
 func (l *Ledger) readRecall(ctx context.Context, v plan.Version, hold *archive.Log, p *page) error {
 	end, bytes := hold.End(), 0
 	p.More = true
@@ -179,7 +179,7 @@ type puller struct {
 	revision, totalsRevision uint64
 	// otherBehind is how far the other's steady clock is behind this one's. Each keeps the error that its machine had at first.
 	otherBehind time.Duration
-	// recallLosses is the ledger's count when the other agent's holds were last asked for from their start.
+	// recallLosses is the ledger's count when the other agent's recalls were last asked for from their start.
 	recallLosses int
 	// declined is the end of a file of the other's that has come damaged.
 	declined seglog.Position

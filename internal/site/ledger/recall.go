@@ -16,8 +16,8 @@ import (
 	"kestrel/internal/site/ledger/coverage"
 )
 
-// A recall takes weeks. So when a block with a pass of a withdrawn version leaves the log of records, it goes to that
-// version's hold, which is a log too.
+// Recalling a bad version's parts takes weeks. So when a block with a pass of a withdrawn version leaves the log of records, it goes to that
+// version's recall, which is a log too.
 const (
 	day       = 24 * time.Hour
 	recallFor = 90 * day
@@ -26,14 +26,14 @@ const (
 // recall is one version's. Its fields need the turn.
 type recall struct {
 	*archive.Log
-	// has is the blocks that are known to be in it. mending says that it has asked for all that the others hold.
+	// has is the blocks that are known to be in it. mending says that it has asked for all that the others have.
 	has     coverage.Map
 	mending bool
 	// holes is the damage that has been met since the agent started, and mended that for which it has been copied again.
 	holes, mended []seglog.Hole
 }
 
-// noteHoles returns all damage that has been met in the segments that the hold still has.
+// noteHoles returns all damage that has been met in the segments that the recall still has.
 func (h *recall) noteHoles() []seglog.Hole {
 	for _, hole := range h.TakeHoles() {
 		if !hole.Within(h.holes) {
@@ -134,7 +134,7 @@ func (l *Ledger) keepForRecall(v plan.Version, blocks [][]byte) error {
 	return err
 }
 
-// checkRecalls notices a hold that has lost a file, or the end of one.
+// checkRecalls notices a recall that has lost a file, or the end of one.
 func (l *Ledger) checkRecalls() {
 	for v, want := range l.history.RecallEnds {
 		if l.openRecall(v) != nil {
@@ -155,7 +155,7 @@ func (h *history) hasLostRecall(v plan.Version) bool {
 	return h.Expired[v] == part.Gap{Cause: part.Expired} && !h.isReleased(v)
 }
 
-// copyRecall takes blocks from another agent's hold of the version.
+// copyRecall takes blocks from another agent's recall of the version.
 func (l *Ledger) copyRecall(v plan.Version, blocks [][]byte) error {
 	if len(blocks) == 0 {
 		return nil
@@ -185,7 +185,7 @@ func (l *Ledger) copyRecall(v plan.Version, blocks [][]byte) error {
 	if len(news)+len(logged) == 0 {
 		return nil
 	}
-	p, err := l.currentPlan() // which says what to hold
+	p, err := l.currentPlan() // which says what to keep
 	if err != nil {
 		return err
 	}
@@ -203,7 +203,7 @@ func (l *Ledger) copyRecall(v plan.Version, blocks [][]byte) error {
 	return l.retire(news)
 }
 
-// keepLoggedForRecall holds blocks that are still in the log of records. Once the other agent's history has them as dropped, the
+// keepLoggedForRecall keeps blocks that are still in the log of records. Once the other agent's history has them as dropped, the
 // index vouches for them whatever becomes of that log.
 func (l *Ledger) keepLoggedForRecall(blocks [][]byte) (err error) {
 	var decoder part.Decoder

@@ -74,7 +74,7 @@ func (l *Ledger) awaitTurn(ctx context.Context, change func()) {
 	}
 }
 
-// scrubRecalls has the other agents' holds copied again if one of this agent's has new damage, or has lost a file.
+// scrubRecalls has the other agents' recalls copied again if one of this agent's has new damage, or has lost a file.
 func (l *Ledger) scrubRecalls(ctx context.Context) error {
 	var holds map[plan.Version]*recall
 	l.awaitTurn(ctx, func() { holds = maps.Clone(l.recalls) })
@@ -108,7 +108,7 @@ func (l *Ledger) mendRecalls(ctx context.Context) {
 	}
 }
 
-// scrubRecords also holds the blocks that the history has as dropped, and that release 2 left in the log alone.
+// scrubRecords also keeps for a recall the blocks that the history has as dropped, and that release 2 left in the log alone.
 // It comes after scrubRecalls, which finds out what is held already.
 func (l *Ledger) scrubRecords(ctx context.Context) error {
 	dropped := coverage.Map{}

@@ -1,4 +1,4 @@
-// Package relay decides what a site agent tells its nodes, its fellow agent and HQ, and where it gets models.
+// Package relay decides what a site agent tells its nodes, the other agent and HQ, and where it gets models.
 //
 // It does no I/O and reads no clock. The caller reports each event to an Agent, and asks it what to say.
 // Times are durations on one machine's clock. Nothing here assumes that the other agent is alive, or dead.
