@@ -192,8 +192,16 @@ func TestReplacedVersionDivertsFewPartsAndNoneAfterARollback(t *testing.T) {
 		t.Fatalf("%d of 500 parts were marked in the rollout, where v1 rejects a tenth of the good ones", n)
 	}
 	r.promote("v2")
-	if n := marked(3000); n == 0 || n > 45 {
-		t.Fatalf("%d of 3,000 parts were marked after the promotion, want about 15", n)
+	r.awaitParts("*", 500)
+	r.awaitStatus(func(s api.FleetView) error {
+		if len(s.Uncapped) > 0 {
+			return fmt.Errorf("labels have yet to rule out a loss: %+v", s.Uncapped)
+		}
+		return nil
+	})
+	r.awaitParts("*", 2000) // the nodes spend their bursts
+	if n := marked(3000); n == 0 || n > 60 {
+		t.Fatalf("%d of 3,000 parts were marked under the cap, want about 30", n)
 	}
 
 	r.publish("v3", seeded(goodModel, "v2 again"))
