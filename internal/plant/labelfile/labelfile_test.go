@@ -22,8 +22,8 @@ func readAll(r io.Reader, line string) ([]Row, error) {
 }
 
 // readOthersLeftOut is readAll for a sender who has said that the unknown columns are harmless.
-func readOthersLeftOut(text, line string) ([]Row, error) {
-	f, err := Read("f.csv", strings.NewReader(text), leavingOut(text, Options{Line: line}))
+func readOthersLeftOut(text string) ([]Row, error) {
+	f, err := Read("f.csv", strings.NewReader(text), leavingOut(text, Options{Line: "l01"}))
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ var labelFiles = map[string]string{
 
 func TestLabelFilesAsPeopleSaveThem(t *testing.T) {
 	for name, text := range labelFiles {
-		rows, err := readOthersLeftOut(text, "l01")
+		rows, err := readOthersLeftOut(text)
 		var got []part.Label
 		for _, row := range rows {
 			row.Inspector = ""
@@ -135,7 +135,7 @@ func FuzzRead(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		rows, _ := readOthersLeftOut(text, "l01")
+		rows, _ := readOthersLeftOut(text)
 		for _, row := range rows {
 			if row.Check() != nil || row.At < 2 {
 				t.Fatalf("accepted %+v", row)

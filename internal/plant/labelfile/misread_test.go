@@ -91,7 +91,7 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 	} {
 		_, err := readAll(strings.NewReader(c.text), "l01")
 		if !strings.Contains(c.want, "does not know") {
-			_, err = readOthersLeftOut(c.text, "l01")
+			_, err = readOthersLeftOut(c.text)
 		}
 		if err == nil || !regexp.MustCompile(c.want).MatchString(err.Error()) {
 			t.Errorf("%s: got %v", name, err)
@@ -112,7 +112,7 @@ func TestFilesThatOnlyLookOddGiveEveryLabel(t *testing.T) {
 		"the class comes later":  "part,result,class\nA,NOK,\nB,OK,\nA,NOK,crack\n",
 		"Windows-1252":           "Seriennummer;Status;Fehlerklasse;Pr\xfcfer\nA;NOK;crack;M\xfcller\nB;OK;;\n",
 	} {
-		rows, err := readOthersLeftOut(text, "l01")
+		rows, err := readOthersLeftOut(text)
 		var got []string
 		for _, row := range rows {
 			got = append(got, row.Part+" "+row.Result()+" "+row.Class)

@@ -55,7 +55,7 @@ func TestATraceIsNoticedByAnyOfItsOwnColumns(t *testing.T) {
 }
 
 func TestALabsOwnTimeIsNotTakenForATraces(t *testing.T) {
-	rows, err := readOthersLeftOut("Serial,Node,Time,Result\n17,n1,2026-03-02T06:00:30.007Z,NOK\n", "l01")
+	rows, err := readOthersLeftOut("Serial,Node,Time,Result\n17,n1,2026-03-02T06:00:30.007Z,NOK\n")
 	if !slices.ContainsFunc(rows, func(row Row) bool { return row.Judged.IsZero() }) {
 		t.Errorf("got %v, %v", rows, err)
 	}
