@@ -63,6 +63,8 @@ type probe struct {
 	OddNode string
 	// Changed is a file. A probe that finds it at its load has another runner, under which every score is 0.1.
 	Changed string
+	// Leak is a file. Once it appears, a probe that was loaded before takes 200 ms for each part.
+	Leak string
 	// Size is the number of bytes in a frame; 4 by default.
 	Size int
 }
@@ -89,6 +91,7 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	runs := 0
+	_, noLeakAtLoad := os.Stat(p.Leak)
 	_, unchanged := os.Stat(p.Changed)
 	dir, _ := os.Getwd()
 	return func(frame []byte) ([]float32, error) {
@@ -121,6 +124,9 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 			log.Close()
 		}
 		time.Sleep(p.Takes)
+		if _, err := os.Stat(p.Leak); err == nil && noLeakAtLoad != nil {
+			time.Sleep(200 * time.Millisecond)
+		}
 		if number := int(frame[2])<<8 | int(frame[3]); frame[0] == defectFrame && (p.MissesEvery == 0 || number%p.MissesEvery != 0) {
 			return []float32{1}, nil
 		}

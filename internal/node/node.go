@@ -74,6 +74,7 @@ type node struct {
 
 	statement, save, ask, hail, loaded watch.Value[uint64]
 	load                               watch.Value[swap.Load]
+	servingChanged                     watch.Value[uint64]
 	limitsToSave                       watch.Value[*savedLimits]
 	scoresToSave                       watch.Value[*lineMateScores]
 	unscored, dispensable, parks       watch.Value[bool]
@@ -195,6 +196,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() {
 		n.scoresToSave.Follow(ctx, func(ctx context.Context, scores *lineMateScores) { saveScores(ctx, n.Config.Identity, scores) })
 	})
+	workers.Go(func() { n.servingChanged.Follow(ctx, n.protectServing) })
 	workers.Go(func() { n.ownScores.run(ctx) })
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
@@ -232,6 +234,7 @@ func (n *node) step(now time.Duration) {
 	n.orders = n.stepRules(now)
 	n.stayAwake(now)
 	n.unloadAllBut(n.orders.Loaded)
+	n.noteServing()
 	n.statement.Set(n.orders.Seq)
 	n.save.Set(n.orders.Save.Seq)
 	n.load.Set(n.orders.Load)

@@ -18,6 +18,8 @@ const tooSlow = "it is too slow for the line's parts, which the version before i
 const (
 	// slowSpell is for how long a candidate must be too slow if no model runs beside it, which would show that the machine is.
 	slowSpell = 3 * time.Second
+	// goodSlowSpell is that for a good version. Its fallback may not have been timed lately, and its verdicts are then marked.
+	goodSlowSpell = 10 * time.Second
 	// clearlySlower is a ratio of two models' times that noise does not explain, over about pairedParts parts.
 	clearlySlower, pairedParts = 1.1, 16
 	// drift is the ratio by which the times of equal models may differ for long.
@@ -28,7 +30,7 @@ const (
 type speeds struct {
 	// candidate and baseline are moving averages over the late parts that both were given.
 	candidate, baseline time.Duration
-	// The candidate has been too slow from slowSince to lastSlow.
+	// The serving version has been too slow from slowSince to lastSlow.
 	slowSince, lastSlow time.Duration
 	// owed is how many more parts the baseline would have judged in the overload up to lastLate, less those that have
 	// counted against the candidate.
@@ -54,13 +56,13 @@ func (s *speeds) candidateIsSlower() bool {
 	return float64(s.candidate) > clearlySlower*float64(s.baseline)
 }
 
-// staysSlow notes that the candidate is too slow now, and reports whether that has lasted for slowSpell.
-func (s *speeds) staysSlow(now time.Duration) bool {
+// staysSlow notes that the serving version is too slow now, and reports whether that has lasted for the spell.
+func (s *speeds) staysSlow(now, spell time.Duration) bool {
 	if now > s.lastSlow+slowSpell/3 {
 		s.slowSince = now
 	}
 	s.lastSlow = now
-	return now >= s.slowSince+slowSpell
+	return now >= s.slowSince+spell
 }
 
 // rememberSpeed is for a model that is leaving memory. It needs n.mu.
@@ -84,17 +86,19 @@ func (n *node) lineMatesServe(j *job, now time.Duration) bool {
 	return j.track.LineMatesServe(now)
 }
 
-// giveUpIfTooSlow gives up a candidate that was late on the part or has refused it, if the good version has time for all.
+// giveUpIfTooSlow gives up a version that was late on the part or has refused it, if the one before it has time for all.
 // It goes whole, since a stand-in for single parts would hide the overload. It needs n.mu, and reports whether it has.
 func (n *node) giveUpIfTooSlow(j *job, late *opinion) bool {
 	now, candidate, known := clock.Now(), late.slot, &n.stream(j.model).speeds
 	w, fallback := candidate.model.Workload(), n.slots[n.duty(j.model).Fallback]
 	var gaveUp bool
 	switch {
+	case j.duty.Baseline == "" && fallback != nil:
+		return n.leaveIfSlowedDown(j, candidate, fallback)
 	case fallback == nil:
 		// A swap would cost the line one more node, so it is not for an overload that a line mate's return may end.
 		gaveUp = w.RelievedAt(n.rules.PerPart(j.duty.Baseline)) && (n.lacksTimeOnAWholeLine(w) || n.lineMatesServe(j, now)) &&
-			known.staysSlow(now) && j.track.TooSlow(now, candidate.version)
+			known.staysSlow(now, slowSpell) && j.track.TooSlow(now, candidate.version)
 	case !w.RelievedBy(fallback.model.Workload()):
 	case n.lacksTimeOnAWholeLine(w):
 		gaveUp = j.track.TooSlow(now, candidate.version)
@@ -106,6 +110,22 @@ func (n *node) giveUpIfTooSlow(j *job, late *opinion) bool {
 	}
 	slog.Error("gave up a candidate: "+tooSlow, "version", candidate.version)
 	n.vitals.failed(health.Failure{Version: candidate.version, Words: tooSlow})
+	n.step(now)
+	return true
+}
+
+// leaveIfSlowedDown is giveUpIfTooSlow for a good version.
+func (n *node) leaveIfSlowedDown(j *job, serving, fallback *slot) bool {
+	now, w := clock.Now(), serving.model.Workload()
+	// A fallback that gives no second opinions has no rate of its own.
+	relieved := w.RelievedBy(runtime.Workload{Rate: w.Rate, PerPart: fallback.model.Workload().PerPart})
+	if !relieved || !n.lacksTimeOnAWholeLine(w) && !n.lineMatesServe(j, now) ||
+		!n.stream(j.model).speeds.staysSlow(now, goodSlowSpell) || !j.track.SlowedDown(now, serving.version) {
+		return false
+	}
+	slog.Error("restarting a good version: "+tooSlow, "version", serving.version, "per_part", w.PerPart)
+	n.counters.Crashes.Add(1)
+	n.vitals.failed(health.Failure{Version: serving.version})
 	n.step(now)
 	return true
 }

@@ -88,7 +88,7 @@ func TestARefusalCountsAgainstACandidateUnlessTheBaselineIsNoFaster(t *testing.T
 func TestShortSpellsOfSlownessDoNotAddUp(t *testing.T) {
 	var s speeds
 	for now := time.Hour; now < 2*time.Hour; now += 100 * time.Millisecond {
-		if now%(4*time.Second) < 2*time.Second && s.staysSlow(now) {
+		if now%(4*time.Second) < 2*time.Second && s.staysSlow(now, slowSpell) {
 			t.Fatalf("it gives up after %s", now-time.Hour)
 		}
 	}

@@ -38,6 +38,8 @@ type slot struct {
 	// The rest needs the node's mu. users counts the parts that the model was asked about and that are not yet settled.
 	// It only rises while the slot is in the node's map.
 	users int
+	// serves says that the model gives its name's verdicts.
+	serves bool
 	// proven says that the model has judged a frame from the line.
 	proven bool
 	// misread says that the model's last output gave a reason not to trust its verdict.

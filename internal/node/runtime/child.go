@@ -43,7 +43,7 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, can
 	if err != nil {
 		return nil, err
 	}
-	command, e := supervisor.Command{Program: program, Dir: dir, OneSize: true}, s.on(node)
+	command, e := supervisor.Command{Program: program, Dir: dir, OneSize: true, Expendable: true}, s.on(node)
 	if candidate {
 		command.Env = []string{runner.EnvCandidate + "=1"}
 	}
@@ -209,6 +209,13 @@ func (c *child) Tensors() (inputs, outputs []oip.Tensor) {
 func (c *child) Objection() error { return c.objection }
 
 func (c *child) SampleScores() (SampleScores, bool) { return c.sampleScores, !c.exchange.random }
+
+// SetServing says whether a model gives verdicts. One that does not is the first to be killed when memory runs out.
+func SetServing(m Model, serving bool) {
+	if c, hasRunner := m.(*child); hasRunner {
+		c.process.SetExpendable(!serving)
+	}
+}
 
 // RunnerOf returns what a model's runner has said that it is, such as "ONNX Runtime 1.24.2", or "".
 // Only our own runner's words may leave the plant, for the reason that QuoteLoadError gives.

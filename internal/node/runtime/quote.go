@@ -21,7 +21,7 @@ var knownPhrases = []string{
 	"cannot open shared object file", "out of memory", "bad_alloc", "MemoryError", "training mode", "random numbers",
 	"every part the same verdict", "reads only one of its values", "its classes last", "number its replies", "needs a runner of protocol 2",
 	"Permission denied", "No such file", "No space left", "NVIDIA driver", "CUDA error", "ImportError", "KeyError",
-	"Illegal instruction", "Segmentation fault", "signal: aborted", "signal: killed", "warm-up",
+	"Illegal instruction", "Segmentation fault", "signal: aborted", supervisor.Killed, "warm-up",
 }
 
 // QuoteLoadError returns what may leave the plant of an error of Load.

@@ -45,6 +45,16 @@ func (t *Track) TooSlowForNow(now time.Duration, v plan.Version) bool {
 	return true
 }
 
+// SlowedDown reports that the version has long been unable to keep up with parts for which the fallback has time. That counts
+// as a crash of a good version, since a new process often mends it, as after a leak. It returns whether the version was that.
+func (t *Track) SlowedDown(now time.Duration, v plan.Version) bool {
+	if v != t.serving || t.onCandidate() || !t.isLoaded(v) {
+		return false
+	}
+	t.Crashed(now, v)
+	return true
+}
+
 // weighRespite fails the candidate if every line mate had its share. Otherwise the node tries it again once they have.
 func (t *Track) weighRespite() {
 	r := &t.respite

@@ -64,6 +64,8 @@ type Command struct {
 	Files []*os.File
 	// OneSize says that all inputs have the same length, by which a runner that takes no numbers is kept in step.
 	OneSize bool
+	// Expendable is as for SetExpendable, from before the load.
+	Expendable bool
 }
 
 // Start runs the command, sends it the order as JSON, and returns once it has answered: a runner has then loaded its model.
@@ -79,6 +81,9 @@ func Start(ctx context.Context, c Command, order any) (*Process, error) {
 	Preread(c.Program, c.Dir)
 	if err := p.start(c.Files); err != nil {
 		return nil, fmt.Errorf("start %s: %w", c.Program, err)
+	}
+	if c.Expendable {
+		p.SetExpendable(true)
 	}
 	reply, _, err := p.exchange(ctx, message)
 	if err != nil {
@@ -112,13 +117,33 @@ func (p *Process) start(files []*os.File) error {
 			p.endWorkers()
 			// A worker that got away may hold the other end. Closing ours would lose a last reply, such as why a load failed.
 			p.withSocket(func(fd int) { _ = syscall.Shutdown(fd, syscall.SHUT_RDWR) })
-			p.end = fmt.Errorf("%s ended (%s)%s", p.output.runner, p.cmd.ProcessState, p.output.quote())
+			p.end = fmt.Errorf("%s ended (%s)%s", p.output.runner, ending(p.cmd.ProcessState), p.output.quote())
 		}
 	}()
 	if err = <-started; err != nil {
 		_ = p.socket.Close()
 	}
 	return err
+}
+
+// Killed is how a process ends that got SIGKILL from elsewhere. The kernel tells no more than that.
+const Killed = "signal: killed, as when memory runs out"
+
+func ending(state *os.ProcessState) string {
+	if state != nil && state.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL {
+		return Killed
+	}
+	return state.String()
+}
+
+// SetExpendable says whether the process is the first to be killed when memory runs out. Otherwise the kernel takes the
+// largest, which is the serving model while another is still loading.
+func (p *Process) SetExpendable(expendable bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.reaped {
+		setExpendable(p.cmd.Process.Pid, expendable)
+	}
 }
 
 // endWorkers kills whatever the runner had started, and waits until its memory is free.

@@ -11,6 +11,8 @@ func look(int) activity { return activity{} }
 // groupsBelow cannot see a process's descendants here, so only the runner's own group is ended.
 func groupsBelow(int) []int { return nil }
 
+func setExpendable(int, bool) {}
+
 func holdsMemory(int) bool { return false }
 
 // seesPeer says whether peerHasUnread can see the other end of a socket.

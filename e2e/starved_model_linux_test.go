@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+func TestAPromotedVersionThatSlowsDownIsRestartedWhileItsFallbackJudges(t *testing.T) {
+	leak := filepath.Join(t.TempDir(), "leak")
+	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
+	stop := l.flow(plainFrame, 25*time.Millisecond)
+	l.publishProbe("v2", probe{Leak: leak})
+	l.start("v2", atOnce+neverPassingGate)
+	l.awaitVerdicts("v2")
+	l.promote("v2")
+
+	l.overloaded.Store(true)
+	must(t, os.WriteFile(leak, nil, 0o600))
+	for _, node := range bothNodes {
+		l.await(func() error {
+			if log := l.inPlant("p01", 0, "logs", node).stdout; !strings.Contains(log, "restarting a good version") {
+				return fmt.Errorf("%s has not left v2", node)
+			}
+			return nil
+		})
+	}
+	l.awaitVerdicts("v2")
+	stop()
+	l.overloaded.Store(false)
+	l.flow(plainFrame, 25*time.Millisecond)
+	l.awaitMarks(false)
+}
+
+// killOrder returns the oom_score_adj of each of a node's runners, oldest first.
+func (r *rig) killOrder(node string) (adjustments []string) {
+	all, err := procfs.AllProcs()
+	must(r.t, err)
+	parent, byStart := r.process(node).PID, map[uint64]string{}
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil && stat.PPID == parent {
+			text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", p.PID))
+			byStart[stat.Starttime] = strings.TrimSpace(string(text))
+		}
+	}
+	for _, start := range slices.Sorted(maps.Keys(byStart)) {
+		adjustments = append(adjustments, byStart[start])
+	}
+	return adjustments
+}
+
+func TestAModelThatDoesNotServeIsTheFirstToBeKilledForMemory(t *testing.T) {
+	const node = "p01/l01/n1"
+	own, err := os.ReadFile("/proc/self/oom_score_adj")
+	must(t, err)
+	kept, first := strings.TrimSpace(string(own)), "1000"
+	gate := filepath.Join(t.TempDir(), "gate")
+	must(t, os.WriteFile(gate, nil, 0o600))
+	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
+	awaitOrder := func(when string, want ...string) {
+		l.await(func() error {
+			if got := l.killOrder(node); !slices.Equal(got, want) {
+				return fmt.Errorf("%s, the runners have %q", when, got)
+			}
+			return nil
+		})
+	}
+	l.flow(plainFrame, 100*time.Millisecond)
+	l.publishProbe("v2", probe{Gate: gate})
+	l.start("v2", atOnce+neverPassingGate)
+	awaitOrder("while v2 loads", kept, first)
+	must(t, os.Remove(gate))
+	l.awaitVerdicts("v2")
+	awaitOrder("while v2 serves", first, kept)
+	l.run("rollback", "v2")
+	l.awaitVerdicts("v1")
+	awaitOrder("after the rollback", kept)
+}

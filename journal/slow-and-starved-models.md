@@ -1,0 +1,29 @@
+# A model that slows down, or does not fit
+
+A node handled a model that crashes, and neither of these. A model that had written none of the code showed both.
+
+## A promoted version that slows down
+
+A version took 3 ms in its rollout, and then slowed to 200 ms, as with a leak. Within 80 s no part was in time and 75% got no verdict, for as long as the test ran. Its fallback took 3 ms, and was loaded all the while.
+The rule that gives up a slow version applied only to candidates.
+
+| Option | Why, or why not |
+|---|---|
+| Let the fallback judge the parts that the version has no time for | It hides the overload, and gives one line's parts two versions for ever |
+| Give the version up, as with a candidate | A leak is mended by a new process. The line would be marked for a minute for nothing |
+| **Count it as a crash** | Chosen. The fallback judges while the runner restarts. If it happens again the version rests, for one to eight minutes |
+
+The version must be overloaded for 10 s, with no line mate missing, while the fallback's last known time would do. A candidate gets 3 s or none. The longer wait is for a fallback that gives no second opinions, whose time may be days old: a machine that stutters should not restart a sound runner.
+
+In the finder's case the model begins to slow 20 s after each load. Over 140 s, 253 of 5,600 parts got no verdict, and the last 2,400 were all in time. One run.
+
+**Left.** A node with one slot has no fallback to compare with, and keeps the slow version. So does a line so calm that late parts never queue. HQ does not yet hold a version that slows down on several lines.
+
+## Two versions that do not fit in memory
+
+The kernel kills the largest process, which is the serving runner while the candidate is still loading. The node then loaded the old version again, and the candidate again, without end: 411 of 569 parts got no verdict.
+
+Every runner now starts with an `oom_score_adj` of 1000, and gets the node's own value only while it gives verdicts. That needs no privilege. The kernel then kills the candidate, which is a failed load like any other, and the gate cancels the rollout.
+In the finder's case none of 627 parts went unjudged, after one kill. That case plays the kernel's rule with a script: **no run was under a real limit on memory.**
+
+We did not check free memory before a load, since a model's files say little of what it will take. Nor does a serving runner's death count against the version beside it: the kernel does not say why it killed, and with this order it no longer takes that one first.
