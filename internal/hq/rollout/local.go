@@ -129,7 +129,7 @@ func (c Heard) decide(d *draft) error {
 	}
 	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(kept, heard...)}})
 	if l.Withdraws() {
-		passOverDeleted(d, d.NameOf(l.Version))
+		tidyFallbacks(d, d.NameOf(l.Version))
 	}
 	return nil
 }

@@ -254,7 +254,7 @@ func (d *draft) withdrawOnly(v plan.Version, why string) {
 		d.end(*r, api.RolledBack, why)
 	}
 	d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
-	passOverDeleted(d, d.NameOf(v))
+	tidyFallbacks(d, d.NameOf(v))
 }
 
 // isHead reports whether v is the line's head or serves in the place of a held one, or did until it was withdrawn.

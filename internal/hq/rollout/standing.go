@@ -25,6 +25,9 @@ type trackView struct {
 // releases returns the track without its offer. It shares the state's list, where a plan has a copy without what is withdrawn.
 func (t trackView) releases() plan.Track {
 	track := plan.Track{Model: t.id.Model, Good: t.s.Good.Of(t.id)}
+	if len(track.Good) == 1 && track.Good[0].Taken() { // most of 2,000 names, for which it is not worth finding the line
+		return track
+	}
 	for line := range t.s.Fleet.Lines(fleet.Scope(t.id.Line)) {
 		track.Former = t.s.former(line, t.id.Model)
 	}

@@ -44,3 +44,15 @@ func TestALineThatAHoldHasSentBackAlreadyWaitsForNothing(t *testing.T) {
 		t.Error("the line is to compare v1 with itself")
 	}
 }
+
+func TestARollbackEndsTheWaitOfALineThatItSendsToTheSameVersion(t *testing.T) {
+	s := pass(t, commit(t, shipWithout(t, founded(t, grid(1, 2)), "v2"), start(t, "{version: v1, waves: [{on: p1/l1}, {on: p1}]}")), "v1")
+	last := judgement(s, "v1", gate.Advance)
+	delete(last.Taken, "p1/l2")
+	s = commit(t, s, last)
+	for _, c := range []Command{Rollback{Version: "v2"}, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}} {
+		if holds := commit(t, s, c).Plan("p1").Holds; len(s.Standing()) != 1 || len(holds) > 0 {
+			t.Errorf("after %T the line serves v1, and has the holds %+v", c, holds)
+		}
+	}
+}

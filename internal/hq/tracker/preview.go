@@ -68,6 +68,9 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 	if note := s.ParkedNote(r, targets); note != "" {
 		f.warn("%s", note)
 	}
+	if note := rollout.MaintenanceNote(s, r, targets); note != "" {
+		f.warn("%s", note)
+	}
 	if back := s.MaySendBack(r, targets); len(back) > 0 {
 		f.warn("this may send %s back from a newer version, which needs a reason if %s has had a rollout", prose.Some(back), r.Version)
 	}
