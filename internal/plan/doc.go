@@ -6,6 +6,7 @@
 // A release has passed once its rollout is promoted, and is taken once HQ has heard the track serve it on HQ's lease.
 // The head is the newest taken release, and the target the newest of all. The offer is the one release that the track may try:
 // a running rollout's candidate, or else a target that is not the head. A track tries nothing between its head and its target.
+// Stage has the details, and fence.Standing says what the track should serve.
 // A release's baseline is the newest earlier taken one that is neither withdrawn nor held.
 // A track whose taken releases are all withdrawn gets no late offer, since nothing is left to compare one with.
 //

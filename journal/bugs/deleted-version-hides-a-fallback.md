@@ -13,3 +13,5 @@
 **Test.** `TestALineFallsBackPastADeletedVersion` is expected to fail.
 
 **Cost.** None.
+
+**Since release 6.** This is fixed, and its test passes: see [one standing for each line](../one-standing.md).

@@ -13,3 +13,5 @@
 **What is left.** If a plain rollback has ended the rollout first, `--to` moves none of its lines. The answer then says that such a line will serve v1, and it takes v2. A third model showed that, and no fix was tried. `TestRollbackToAfterAPlainOneSaysThatALineWillTakeItsMissedVersion` is expected to fail.
 
 **Cost.** Like the other lines, such a line then has the chosen version without a comparison, and status lists it as unwatched.
+
+**Since release 6.** This is fixed, and its test passes: see [one standing for each line](../one-standing.md).

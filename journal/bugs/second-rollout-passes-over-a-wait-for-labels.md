@@ -13,3 +13,5 @@
 **What is left.** Until the second rollout ends, status also lists the first one's wait, even once the line serves. `TestStatusListsALinesWaitOnceDuringASecondRollout` is expected to fail.
 
 **Cost.** Such lines begin in shadow, for about ten labelled defects or until `rollout advance`. A rollout's record gains the field `past_first`.
+
+**Since release 6.** This is fixed, and its test passes: see [one standing for each line](../one-standing.md).
