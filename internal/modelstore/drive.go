@@ -117,7 +117,7 @@ func (d *download) reasonToLeave(c *call, meter *rateMeter) error {
 func (d *download) noteLimit(c *call) {
 	record, limit := d.records.of(c.Source), c.limit.Load()
 	switch {
-	case c.waits.Load() == 0 || !d.strain.idle.Load():
+	case c.waits.Load() == 0 || !d.idle.Load():
 	case limit == 0 || record.limit == 0:
 		record.limit, d.reconsidered = limit, time.Now()
 	case time.Since(d.reconsidered) >= d.s.times.stall:

@@ -27,8 +27,7 @@ type entry struct {
 	end   context.CancelFunc
 	// complete is written under mu, and read without it.
 	complete atomic.Bool
-	// limit is the bytes a second to which this machine holds the download under way, or zero.
-	limit atomic.Uint64
+	strain   strain
 
 	mu sync.Mutex
 	// sealed is the model that the seal named, by which the manifest is checked when it is first needed.
@@ -171,6 +170,7 @@ func (e *entry) read(m *manifest, i int, buf []byte) ([]byte, error) {
 // readToSend reads a span to its place in buf. It checks the chunk only with its last span, and not while a download runs,
 // which has just checked it. That saves a relay two hashes of three, and the reader checks every chunk anyway.
 func (e *entry) readToSend(m *manifest, s span, buf []byte) error {
+	defer e.strain.useDisk()()
 	e.mu.Lock()
 	downloading := e.feed.trouble == nil && !e.feed.until.IsZero()
 	e.mu.Unlock()

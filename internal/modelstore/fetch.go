@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -86,7 +87,8 @@ type download struct {
 	records records
 	// leftAtRate is the rate of the last source that was left for being slow.
 	leftAtRate float64
-	strain     strain
+	// idle says that the download has mostly waited for its source, and so would gain from a faster one.
+	idle atomic.Bool
 	// reconsidered is when the download last gave the other sources a new try.
 	reconsidered time.Time
 	// reporting keeps calls of Progress apart.
@@ -151,7 +153,7 @@ func (d *download) getManifest(ctx context.Context) error {
 	})
 	d.s.announce()
 	if err != nil {
-		defer d.strain.useDisk()()
+		defer d.e.strain.useDisk()()
 		return d.e.dir.writeManifest(d.m)
 	}
 	return nil
@@ -166,7 +168,7 @@ func (d *download) round(ctx context.Context) error {
 		return err
 	}
 	d.report()
-	d.w = newWriter(d.e.dir, d.strain.timing(d.s.disk))
+	d.w = newWriter(d.e.dir, d.e.strain.timing(d.s.disk))
 	err := d.fill(ctx)
 	if syncErr := d.w.close(); syncErr != nil {
 		return d.distrust(syncErr)
@@ -208,7 +210,7 @@ func (d *download) distrust(err error) error {
 // audit hashes what an earlier run, or the damage, has left, and writes again what is sound. After a failed sync, Linux keeps
 // the bytes in its cache as if they were on the disk, and the next sync succeeds without them.
 func (d *download) audit(ctx context.Context) error {
-	defer d.strain.useDisk()()
+	defer d.e.strain.useDisk()()
 	// Someone may have deleted files since the last Fetch, above all if that failed for want of room.
 	audited := d.onDisk() == 0 || d.e.dir.hasFiles(d.m)
 	d.e.update(func() {

@@ -183,7 +183,7 @@ func (out *sender) await(s span) error {
 				// A reader sets its window by an answer's first byte, so a wait for a cap must hold that back as a queue would.
 				tell = write
 			}
-			if err := tell(out.w, waitFrame(out.e.limit.Load())); err != nil {
+			if err := tell(out.w, waitFrame(out.e.strain.limit.Load())); err != nil {
 				return err
 			}
 			out.nextBeat = time.Now().Add(out.s.times.beat)

@@ -21,12 +21,12 @@ const (
 	strainedShare, idleShare = 0.8, 0.5
 )
 
-// strain is how far a download's own machine limits it.
+// strain is how far a machine limits its own download of a model, and so those that wait for it.
 type strain struct {
-	// diskCalls counts the download's calls to the disk that are under way.
+	// diskCalls counts the calls that are under way to write the model, or to read it for others.
 	diskCalls atomic.Int32
-	// idle says that the download has mostly waited for its source, and so would gain from a faster one.
-	idle atomic.Bool
+	// limit is the bytes a second to which the machine holds the download, or zero.
+	limit atomic.Uint64
 }
 
 // useDisk counts the time until done as the machine's own.
@@ -47,7 +47,7 @@ func (s *strain) timing(d disk) disk {
 
 // measureStrain runs until ctx ends. The machine's own time is that in its disk, and that in which the process could not run.
 func (d *download) measureStrain(ctx context.Context) {
-	defer d.e.limit.Store(0)
+	defer d.e.strain.limit.Store(0)
 	step := d.s.times.strain / samples
 	for {
 		before := d.onDisk()
@@ -59,17 +59,17 @@ func (d *download) measureStrain(ctx context.Context) {
 			}
 			took := clock.Now() - began
 			all += took
-			if d.strain.diskCalls.Load() > 0 {
+			if d.e.strain.diskCalls.Load() > 0 {
 				own += took
 			} else {
 				own += max(0, took-step)
 			}
 		}
 		share, rate := own.Seconds()/all.Seconds(), float64(d.onDisk()-before)/all.Seconds()
-		d.strain.idle.Store(share < idleShare)
-		was := d.e.limit.Load()
+		d.idle.Store(share < idleShare)
+		was := d.e.strain.limit.Load()
 		limit := limitOf(share, rate, was != 0)
-		d.e.limit.Store(limit)
+		d.e.strain.limit.Store(limit)
 		if (limit != 0) != (was != 0) {
 			d.tellSlow(limit != 0)
 		}

@@ -71,7 +71,7 @@ func TestTheOnlySourceIsKeptHoweverSlow(t *testing.T) {
 	relay.fetch(r.holder(pki.HQ))
 	relay.awaitChunks(1)
 	f := r.reader().fetch(relay)
-	eventually(t, "the relay knows that it is slow", func() bool { return relay.lookup(r.model.Digest).limit.Load() != 0 })
+	eventually(t, "the relay knows that it is slow", func() bool { return relay.lookup(r.model.Digest).strain.limit.Load() != 0 })
 	release()
 	f.succeeds()
 }
@@ -80,7 +80,7 @@ func TestAReaderThatIsAsBusyStaysWithItsRelay(t *testing.T) {
 	relay, agent := Source{Addr: "relay", Expected: true}, Source{Addr: "agent", Expected: true}
 	for idle, want := range map[bool]error{true: errDisplaced, false: nil} {
 		d := &download{s: &Store{times: defaultTimes()}, records: records{}, options: FetchOptions{Sources: func() []Source { return []Source{relay, agent} }}}
-		d.strain.idle.Store(idle)
+		d.idle.Store(idle)
 		c := &call{Source: relay}
 		c.waits.Add(1)
 		c.limit.Store(20e6)

@@ -110,7 +110,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	maps.Copy(n.lineMates, a.LineMates)
 	n.receive(opened, a.Plan, a.Orders)
 	if a.View.Epoch >= n.highest() {
-		n.hearFeeders(a.Feeders)
+		n.hearFeeders(a.Feeders, a.Laggards)
 	}
 	n.hearAddresses(a.Addresses)
 	n.hearPermit(a.Permit)

@@ -87,7 +87,7 @@ type Node struct {
 	loaderTaken       bool
 	loads, departures uint64
 	fetch             health.Fetch
-	feeders           map[plan.Version][]string
+	feeders           map[plan.Version]treePlace
 
 	statement poll.Statement
 	// pollsFrom is planLag after the last suspension.

@@ -254,3 +254,25 @@ func TestAStandInGivesTheSecondOpinionIfTheLostVersionWillHaveNoTry(t *testing.T
 	s.wait(2 * time.Minute)
 	s.loading("") // it may be the line's last node
 }
+
+func TestANodeChangesItsFeedersOnlyForATreeWithMoreLaggards(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.lacks = []plan.Version{"v2"}
+	s.rollOut("v2")
+	for _, step := range []struct {
+		heard    []string
+		laggards int
+		want     []string
+	}{
+		{[]string{"slow"}, 0, []string{"slow"}},
+		{[]string{"another"}, 0, []string{"slow"}},
+		{nil, 1, nil},
+		{[]string{"slow"}, 0, nil}, // from the agent that has yet to hear of it
+	} {
+		a := s.confirmation()
+		a.Feeders, a.Laggards = map[plan.Version][]string{"v2": step.heard}, map[plan.Version]int{"v2": step.laggards}
+		if s.hear(a, nil); !slices.Equal(s.node.Feeders("v2"), step.want) {
+			t.Fatalf("after %+v the feeders are %v", step, s.node.Feeders("v2"))
+		}
+	}
+}

@@ -170,6 +170,8 @@ type Answer struct {
 	MayCap []Comparison `json:"may_cap,omitempty"`
 	// Feeders gives, for each large model that the node lacks, the addresses of the nodes to get it from, best first.
 	Feeders map[plan.Version][]string `json:"feeders,omitempty"`
+	// Laggards says of each such model how many slow nodes its tree has moved to the leaves.
+	Laggards map[plan.Version]int `json:"laggards,omitempty"`
 }
 
 // Comparison is a promoted release with the version that gives the second opinions on it.

@@ -86,6 +86,7 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) WaitingPoll {
 	if a.stray(p.Statement) {
 		a.recallFor(p.Statement)
 	}
+	a.noteLaggard(now, p.Report)
 	a.noteStamp(p.Statement)
 	a.noteLeft(p.Statement)
 	a.record(notes(p.Statement)...)
@@ -156,7 +157,7 @@ func (a *Agent) Answer(now time.Duration, h WaitingPoll) (answer poll.Answer, du
 		if p.Confirm || answer.Plan != nil {
 			answer.Line = a.lineNews(now, f, p.Report.ID)
 		}
-		answer.Feeders = a.feeders(now, f, p.Report)
+		answer.Feeders, answer.Laggards = a.feeders(now, f, p.Report), a.countLaggards(p.Report)
 	}
 	return answer, due
 }

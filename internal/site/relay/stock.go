@@ -39,6 +39,8 @@ type stock struct {
 	lacks   []fleet.ModelName
 	changes uint64
 	trees   map[plan.Version]tree
+	// laggards has the nodes that each version's tree keeps at its leaves.
+	laggards map[plan.Version][]fleet.NodeID
 	// cancelled has the models of the rollouts that were cancelled last, which may be started again.
 	cancelled []plan.Item
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,10 +21,14 @@ const (
 	portRate   fleet.BitRate = 1e9
 	// treeLife is how long a layout is used before the agent looks again at who is alive.
 	treeLife = time.Second
+	// maxLaggards bounds the new layouts of a version's tree, each of which costs the nodes a handshake. The readers of any
+	// further slow node leave it by themselves.
+	maxLaggards = 4
 )
 
 // tree is the living nodes that need a version, in roster order, read as a heap. Every node's feeders stand
 // before it in the roster, so nodes never wait in a ring, even if the two agents disagree on who is alive.
+// A laggard has a place and no address, so it feeds nobody.
 type tree struct {
 	made   time.Duration
 	addrs  []string
@@ -57,6 +62,37 @@ func (a *Agent) feeders(now time.Duration, f fence.Fence, r health.Node) map[pla
 	return feeders
 }
 
+// noteLaggard moves a node to the leaves if it feeds others, and its own machine holds its download back.
+func (a *Agent) noteLaggard(now time.Duration, r health.Node) {
+	s, v := &a.stock, r.Fetch.Version
+	if !r.Fetch.Slow || !a.lists(v) || len(s.laggards[v]) >= maxLaggards || slices.Contains(s.laggards[v], r.ID) {
+		return
+	}
+	t := a.tree(now, v, r.ID)
+	if place, placed := t.places[r.ID]; !placed || (place+1)*fanOut >= len(t.addrs) {
+		return
+	}
+	if s.laggards == nil {
+		s.laggards = map[plan.Version][]fleet.NodeID{}
+	}
+	maps.DeleteFunc(s.laggards, func(old plan.Version, _ []fleet.NodeID) bool { return !a.lists(old) })
+	s.laggards[v] = append(s.laggards[v], r.ID)
+	delete(s.trees, v)
+}
+
+// countLaggards returns how many each tree has, of the versions that the node lacks.
+func (a *Agent) countLaggards(r health.Node) (counts map[plan.Version]int) {
+	for v, nodes := range a.stock.laggards {
+		if a.lists(v) && !slices.Contains(r.OnDisk, v) {
+			if counts == nil {
+				counts = map[plan.Version]int{}
+			}
+			counts[v] = len(nodes)
+		}
+	}
+	return counts
+}
+
 func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree {
 	t := a.stock.trees[v]
 	if _, placed := t.places[asker]; placed && now-t.made < treeLife {
@@ -71,7 +107,10 @@ func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree
 		}
 		for _, listed := range line.Nodes {
 			if n := a.nodes[listed.ID]; n != nil && now-n.heard < 2*poll.MaxPollWait {
-				t.places[listed.ID], t.addrs = len(t.addrs), append(t.addrs, n.addr)
+				t.places[listed.ID] = len(t.addrs)
+				if !slices.Contains(a.stock.laggards[v], listed.ID) {
+					t.addrs = append(t.addrs, n.addr)
+				}
 			}
 		}
 	}
