@@ -21,6 +21,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 ## Rollouts and rollbacks
 
 - [A rollback withdraws files, and a node confirms it by its own word](withdrawing-files.md)
+- [A plant's rollback says what the plant knew](what-a-plant-knew.md)
 - [One signed order in place of three mechanisms](stop-orders.md)
 - [Nodes fall back before the plan reaches them](retreat-before-the-plan.md)
 - [What a superseded plan may do](superseded-plans.md)
@@ -143,6 +144,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Moving models as verified chunks](chunk-transfer.md)
 - [Fixed or content-defined chunks](chunking.md)
 - [Sources in order](source-order.md)
+- [A slow source says so](slow-sources.md)
 - [Filling a link that loses packets](lossy-links.md)
 - [Links with round trips of seconds](slow-links.md)
 - [Connections that a firewall has forgotten](forgotten-connections.md)
@@ -153,6 +155,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [One list of revocations for each plant](one-list-of-revocations.md)
 - [The leads on access and on the pages](leads-on-access.md)
 - [The plan lists a plant's agents](listing-the-agents.md)
+- [A plant counts its machines by their certificates](who-has-answered.md)
 - [Limits of HQ that no fix can end](limits-of-access.md)
 - [What revoked access has made](what-revoked-access-made.md)
 - [A machine is its key](enrolment.md)
