@@ -85,14 +85,8 @@ func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, 
 			continue
 		}
 		e, answer, err := p.decide(now)
-		if err == nil && e != nil && e.needs.Level > p.ReplicasLevel {
-			return api.Result{}, levelsUnknown{e.needs}
-		}
 		if err == nil && e != nil {
-			err = s.saveCancelledTotals(ctx, e.moves)
-		}
-		if err == nil && e != nil {
-			err = s.propose(ctx, e)
+			err = s.proposeDecided(ctx, e, p.ReplicasLevel)
 		}
 		switch {
 		case errors.Is(err, rollout.ErrStale):
@@ -106,6 +100,17 @@ func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, 
 		}
 		return answer.Result, nil
 	}
+}
+
+// proposeDecided commits a request's entry, unless it needs a higher level than the replicas are known to have.
+func (s *server) proposeDecided(ctx context.Context, e *entry, replicasLevel int) error {
+	if e.needs.Level > replicasLevel {
+		return levelsUnknown{e.needs}
+	}
+	if err := s.saveCancelledTotals(ctx, e.moves); err != nil {
+		return err
+	}
+	return s.propose(ctx, e)
 }
 
 // askFirst commits the note of a request that needs a second person, and reports whether the state has moved on.

@@ -71,13 +71,7 @@ func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.
 		}
 		if serving == 0 && to != "" && (row.Serves(to) || was.Offer.Shadow && to == was.Fallback.Version) {
 			p.InShadow++
-			for i := range row.Nodes {
-				// A node that waits for its line's references has the version loaded, whether or not that gets any parts.
-				r := &row.Nodes[i].Report
-				if slices.Contains(names, r.Second) || r.Cause == health.ScoringReferences && slices.Contains(names, r.About) {
-					p.Shadowing++
-				}
-			}
+			p.Shadowing += shadowing(&row, names)
 		}
 		if to == "" && serving == 0 {
 			p.Uninspected = append(p.Uninspected, fleet.Scope(line.ID))
@@ -109,6 +103,18 @@ func head(releases plan.Releases) plan.Version { return releases.BeforeReturn().
 // has nothing left to fall back to. No node swaps, so nothing else shows that the next rollback would hold the line.
 func LosesLastFallback(before, after []plan.Release) bool {
 	return head(before) == head(after) && len(before) > 1 && len(after) == 1
+}
+
+// shadowing counts the line's nodes that run one of the versions in shadow.
+func shadowing(row *account.Line, versions []plan.Version) (count int) {
+	for i := range row.Nodes {
+		// A node that waits for its line's references has the version loaded, whether or not that gets any parts.
+		r := &row.Nodes[i].Report
+		if slices.Contains(versions, r.Second) || r.Cause == health.ScoringReferences && slices.Contains(versions, r.About) {
+			count++
+		}
+	}
+	return count
 }
 
 // servers counts the line's nodes that serve one of the versions, and lists those that could not swap.
