@@ -139,6 +139,8 @@ func TestEachCertificateIsRefusedWhatIsNotItsOwn(t *testing.T) {
 		{"hq/2", "POST /replica/v1/log", []string{replica}},
 		{"hq/2", "POST " + rpc.PathPlan, []string{agent, "p02/site/1"}},
 		{"hq/2", "POST " + rpc.PathExchange, []string{agent, "p02/site/1"}},
+		{"hq/2", "POST " + rpc.PathShowSnapshot, []string{agent, "p02/site/1"}},
+		{"hq/2", "POST " + rpc.PathFinalTotals, []string{agent, "p02/site/1"}},
 		{"hq/2", model, []string{replica, agent, "p02/site/1"}},
 		{"hq/2", "GET /v1/status", nil},
 		{"p01/site/1", "POST " + rpc.PathPoll, []string{node}},

@@ -205,6 +205,8 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle(modelstore.PathPrefix, rpc.Only(s.askingPeers(rpc.PreferBBR(s.storeHandler())), pki.HQ, pki.Site))
 	mux.Handle("POST "+rpc.PathPlan, rpc.Only(rpc.Handle(s.servePlan), pki.Site))
 	mux.Handle("POST "+rpc.PathExchange, rpc.Only(keepCertificate(rpc.Handle(s.serveExchange)), pki.Site))
+	mux.Handle("POST "+rpc.PathFinalTotals, rpc.Only(keepCertificate(rpc.Handle(s.serveFinalTotals)), pki.Site))
+	mux.Handle("POST "+pathFinalTotals, rpc.Only(rpc.Handle(s.commitFinalTotals), pki.HQ))
 	mux.Handle("POST "+rpc.PathCopy, rpc.Only(rpc.Handle(s.serveCopy), pki.Site))
 	mux.Handle("POST "+rpc.PathShowCopy, rpc.Only(keepCertificate(rpc.HandleUpTo(maxShownCopy, s.serveShowCopy)), pki.Site))
 	mux.Handle("POST "+rpc.PathShowSnapshot, rpc.Only(keepCertificate(rpc.Handle(s.serveShowSnapshot)), pki.Site))

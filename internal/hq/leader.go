@@ -50,6 +50,8 @@ type tenure struct {
 	webhooks  webhook.Dispatcher
 	// called says that some agent has reported.
 	called atomic.Bool
+	// savingQuality is held from working out an update of the plants' totals until it is committed. No rollback waits for it.
+	savingQuality clock.Mutex
 
 	mu      sync.Mutex
 	tracker *tracker.Tracker

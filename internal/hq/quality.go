@@ -17,22 +17,30 @@ import (
 // saveQuality commits the plants' totals for as long as the tenure lasts. It runs beside the steps, so that no rollback waits for it.
 func (s *server) saveQuality(ctx context.Context, t *tenure) {
 	for clock.Sleep(ctx, stepInterval) {
-		t.mu.Lock()
-		update, due := t.tracker.QualityDue(s.machine.state(), clock.Now())
-		t.mu.Unlock()
-		if !due {
-			continue
-		}
-		bounded, cancel := context.WithTimeout(ctx, api.Patience)
-		if err := s.propose(bounded, &entry{Quality: &update}); err == nil {
-			t.mu.Lock()
-			t.tracker.QualitySaved(update)
-			t.mu.Unlock()
-		} else if ctx.Err() == nil {
+		if err := s.saveDueQuality(ctx, t); err != nil && ctx.Err() == nil {
 			slog.Warn("the plants' totals were not saved; the next save includes them", "error", err)
 		}
-		cancel()
 	}
+}
+
+func (s *server) saveDueQuality(ctx context.Context, t *tenure) error {
+	t.savingQuality.Lock()
+	defer t.savingQuality.Unlock()
+	t.mu.Lock()
+	update, due := t.tracker.QualityDue(s.machine.state(), clock.Now())
+	t.mu.Unlock()
+	if !due {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, api.Patience)
+	defer cancel()
+	if err := s.propose(ctx, &entry{Quality: &update}); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.tracker.QualitySaved(s.machine.state(), update)
+	return nil
 }
 
 // saveTotals commits what only this leader has of a version's totals. An agent that has restarted, or runs release 4, does not

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"net/http"
 
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/catchup"
 	"kestrel/internal/pki"
 	"kestrel/internal/rpc"
 )
@@ -31,6 +34,32 @@ func certificateOf(ctx context.Context) []byte {
 func (s *server) onBehalfOf(ctx context.Context, der []byte) (context.Context, context.CancelFunc) {
 	certificates, _ := x509.ParseCertificates(der) // a replica of release 4 sends none
 	return s.identity.WhileTrusted(ctx, &tls.ConnectionState{PeerCertificates: certificates})
+}
+
+// relayedFor says which agent a follower passes a call on for.
+type relayedFor struct {
+	Plant       fleet.PlantID `json:"plant"`
+	Agent       int           `json:"agent"`
+	Certificate []byte        `json:"certificate,omitempty"`
+}
+
+func relayFor(ctx context.Context, agent pki.Name) relayedFor {
+	return relayedFor{agent.Plant(), agent.Number(), certificateOf(ctx)}
+}
+
+func (r relayedFor) agent() catchup.Agent { return catchup.Agent{Plant: r.Plant, Number: r.Agent} }
+
+// admitAgent returns the tenure once the state is current, unless that has revoked the certificate.
+func (s *server) admitAgent(ctx context.Context, certificate []byte) (*tenure, error) {
+	t, _ := s.leading()
+	if t == nil {
+		return nil, errNotLeader
+	}
+	ctx, release := s.onBehalfOf(ctx, certificate)
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, api.Patience)
+	defer cancel()
+	return t, s.trustedBarrier(ctx)
 }
 
 // trustedBarrier waits until the state is current, and then refuses a calling machine that it has revoked.

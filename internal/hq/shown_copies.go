@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/fleet"
 	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/modelstore"
@@ -33,44 +32,22 @@ const (
 	maxCopyInEntry = 4 << 20
 )
 
-// showing says which agent a follower passes a call on for.
-type showing struct {
-	Plant       fleet.PlantID `json:"plant"`
-	Agent       int           `json:"agent"`
-	Certificate []byte        `json:"certificate,omitempty"`
-}
-
-func (in showing) agent() catchup.Agent { return catchup.Agent{Plant: in.Plant, Number: in.Agent} }
-
 type shownCopy struct {
-	showing
+	relayedFor
 	Copy rpc.Copy `json:"copy"`
 }
 
 type shownParcel struct {
-	showing
+	relayedFor
 	Part rpc.SnapshotParcel `json:"part"`
 }
 
 func (s *server) serveShowCopy(ctx context.Context, from pki.Name, c rpc.Copy) (struct{}, error) {
-	return atLeader(ctx, s, pathShown, s.serveShown, shownCopy{showing{from.Plant(), from.Number(), certificateOf(ctx)}, c})
+	return atLeader(ctx, s, pathShown, s.serveShown, shownCopy{relayFor(ctx, from), c})
 }
 
 func (s *server) serveShowSnapshot(ctx context.Context, from pki.Name, p rpc.SnapshotParcel) (rpc.Lack, error) {
-	return atLeader(ctx, s, pathShownParcel, s.serveShownParcel, shownParcel{showing{from.Plant(), from.Number(), certificateOf(ctx)}, p})
-}
-
-// admitAgent returns the tenure once the state is current, unless that has revoked the certificate.
-func (s *server) admitAgent(ctx context.Context, certificate []byte) (*tenure, error) {
-	t, _ := s.leading()
-	if t == nil {
-		return nil, errNotLeader
-	}
-	ctx, release := s.onBehalfOf(ctx, certificate)
-	defer release()
-	ctx, cancel := context.WithTimeout(ctx, api.Patience)
-	defer cancel()
-	return t, s.trustedBarrier(ctx)
+	return atLeader(ctx, s, pathShownParcel, s.serveShownParcel, shownParcel{relayFor(ctx, from), p})
 }
 
 // has reports whether the log has all that a copy at the position can tell it.

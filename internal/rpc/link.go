@@ -13,6 +13,8 @@ const (
 	// PathExchange takes an Exchange and gives a health.Confirmation. Only the leader answers it; the others refuse at once,
 	// unless they are asked to relay it.
 	PathExchange = "/plant/v1/exchange"
+	// PathFinalTotals takes a health.FinalTotals, and answers once HQ has committed them. Any replica passes it on to the leader.
+	PathFinalTotals = "/plant/v1/final-totals"
 	// PathCopy takes a CopyRequest and gives a Copy, which is empty if nothing came within MaxPollWait. Any replica answers it.
 	PathCopy = "/plant/v1/copy"
 	// PathShowCopy takes the Copy that HQ has asked for. Any replica passes it on to the leader.

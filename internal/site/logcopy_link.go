@@ -61,7 +61,7 @@ func (s *site) keepCopy(ctx context.Context) {
 	var polls, fetches failures
 	var nextFetch time.Duration
 	for tries := 0; ctx.Err() == nil; {
-		asking, held, replica := s.nextAsking(ctx), s.logCopy.get(), s.replicaForCopy(tries)
+		asking, held, replica := s.nextAsking(ctx), s.logCopy.get(), s.lastLeader(tries)
 		// While no new snapshot can be fetched, the copy goes on from its old one.
 		request := rpc.CopyRequest{
 			Has: held.At, Plans: append([]plan.Point{asking.Has}, asking.Strays...), Whole: outgrown(held) && clock.Now() >= nextFetch, Fetches: true,
@@ -113,7 +113,7 @@ func (s *site) showCopy(ctx context.Context) {
 		case <-s.logCopy.wanted:
 		}
 		held := s.logCopy.get()
-		err := s.sendCopy(ctx, held, s.replicaForCopy(tries), func() { shows = failures{} })
+		err := s.sendCopy(ctx, held, s.lastLeader(tries), func() { shows = failures{} })
 		if rpc.StatusOf(err) == http.StatusUnprocessableEntity || errors.Is(err, modelstore.ErrDamaged) {
 			s.logCopy.drop(held, err)
 		} else if err != nil {
@@ -148,8 +148,8 @@ func (s *site) sendCopy(ctx context.Context, c *rpc.Copy, replica string, moved 
 	return err
 }
 
-// replicaForCopy returns the last leader, or after failed tries the replicas that follow it.
-func (s *site) replicaForCopy(tries int) string {
+// lastLeader returns the replica that answered the last exchange, or after failed tries the replicas that follow it.
+func (s *site) lastLeader(tries int) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.Config.Replicas[(s.leader+tries)%len(s.Config.Replicas)]

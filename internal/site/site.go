@@ -106,6 +106,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.complete.Follow(ctx, s.exchangeOutOfTurn) })
 	workers.Go(func() { s.keepCopy(ctx) })
 	workers.Go(func() { s.showCopy(ctx) })
+	workers.Go(func() { s.deliverFinalTotals(ctx) })
 	workers.Go(func() { keepPages(ctx) })
 	workers.Go(func() { s.references.Run(ctx) })
 	workers.Go(func() { s.mappings.Run(ctx) })

@@ -17,11 +17,11 @@ import (
 // totals is the leader's knowledge of the plants' tallies of each version, in rollouts and after them.
 type totals struct {
 	quality.Collector
-	// counted, watched and ended are from the state whose Seq is seq.
+	tellers tellers
+	// counted and watched are from the state whose Seq is seq.
 	seq     uint64
 	counted map[plan.Version][]plan.Epoch
 	watched []plan.Release
-	ended   map[plan.Version]time.Time
 	names   map[fleet.ModelName]countedName
 	// quiet has the versions in whose tallies and holds the fleet's watch has found nothing to do. It looks again at next.
 	quiet map[plan.Version]bool
@@ -56,7 +56,10 @@ func (t *Tracker) counted(s *rollout.State) *totals {
 			names[model], c.watched = n, append(c.watched, n.watched...)
 			maps.Copy(c.counted, n.counted)
 		}
-		c.names, c.ended = names, endings(s)
+		c.names = names
+		if c.tellers == nil {
+			c.tellers = tellers{}
+		}
 		for _, r := range s.Active() {
 			c.counted[r.Version] = append(slices.Clip(c.counted[r.Version]), r.Since)
 		}
@@ -75,12 +78,21 @@ func (t *Tracker) takeTotals(s *rollout.State, a Arrival) {
 			t.takeServed(s, tally)
 			continue
 		}
-		c, plant := t.counted(s), s.Fleet.Plant(a.Plant)
-		known := slices.Contains(c.counted[tally.Version], tally.Rollout) || ofEndedRelease(s, tally)
-		fits := known && plant != nil && tally.Wave >= 0 && tally.Wave <= rollout.MaxWaves+1
-		if fits && gate.WellFormed(tally) && len(tally.Served) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) && c.Take(s.Quality, tally) {
-			delete(c.quiet, tally.Version)
+		if slices.Contains(t.counted(s).counted[tally.Version], tally.Rollout) || ofEndedRelease(s, tally) {
+			t.takeTotal(s, a, tally)
 		}
+	}
+}
+
+func (t *Tracker) takeTotal(s *rollout.State, a Arrival, tally *health.Tally) {
+	c, plant := t.counted(s), s.Fleet.Plant(a.Plant)
+	fits := plant != nil && tally.Wave >= 0 && tally.Wave <= rollout.MaxWaves+1
+	if !fits || !gate.WellFormed(tally) || len(tally.Served) > 0 || len(tally.Labelled) > len(plant.Lines) || !knownClasses(plant, tally) {
+		return
+	}
+	c.tellers.add(tally.Version, teller{a.Plant, a.Agent, tally.Rollout})
+	if c.Take(s.Quality, tally) {
+		delete(c.quiet, tally.Version)
 	}
 }
 
@@ -165,34 +177,20 @@ func (t *Tracker) QualityDue(s *rollout.State, now time.Duration) (quality.Updat
 	pause := max(time.Minute, time.Duration(len(s.Fleet.Plants))*time.Second)
 	c := t.counted(s)
 	kept := maps.Clone(c.counted)
-	for v, at := range c.ended {
-		if t.wall(now).Sub(at).Abs() < keepEndedFor {
+	for v := range c.tellers {
+		if kept[v] == nil && c.tellers.await(s, v) {
 			kept[v] = []plan.Epoch{}
 		}
 	}
 	return c.Due(s.Quality, kept, pause, now)
 }
 
-// keepEndedFor is how long the log keeps the single tallies of a version after a rollback or a cancellation. A plant that was
-// cut off sends only those that have changed, and their sum could not tell what those add.
-const keepEndedFor = 7 * 24 * time.Hour
-
-// endings returns when each withdrawn version was rolled back, and each other's latest rollout cancelled.
-func endings(s *rollout.State) map[plan.Version]time.Time {
-	ended := map[plan.Version]time.Time{}
-	for v, r := range s.Rollouts {
-		if r.Phase == api.Cancelled {
-			ended[v] = r.Ended
-		}
-	}
-	for v, w := range s.Withdrawn {
-		ended[v] = w.Time
-	}
-	return ended
-}
-
 // QualitySaved takes note that an update from QualityDue is committed.
-func (t *Tracker) QualitySaved(u quality.Update) { t.totals.Saved(u) }
+func (t *Tracker) QualitySaved(s *rollout.State, u quality.Update) {
+	// Tallies that have come meanwhile are not in it.
+	u.Ended = slices.DeleteFunc(slices.Clone(u.Ended), func(v plan.Version) bool { return t.totals.tellers.await(s, v) })
+	t.totals.Saved(u)
+}
 
 // UnsavedQuality returns the tallies that the state lacks so far.
 func (t *Tracker) UnsavedQuality(s *rollout.State) quality.Update { return t.totals.Unsaved(s.Quality) }

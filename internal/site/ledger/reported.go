@@ -12,9 +12,9 @@ import (
 	"kestrel/internal/platform/clock"
 )
 
-// reportEndedFor is how long a release's counts still go to HQ after its plan has dropped it. The last labels leave
-// later than the decision that they caused, and a leader may die before it has saved them.
-const reportEndedFor = time.Hour
+// lateLabelsFor is how long labels still count for a release after its plan has dropped it, since the last ones leave later
+// than the decision that they caused. Its totals are then final, and stay until HQ has committed them.
+const lateLabelsFor = time.Hour
 
 // reportedRelease is a release whose counts leave the plant, as the last plan that listed it had it.
 type reportedRelease struct {
@@ -27,12 +27,16 @@ type reportedRelease struct {
 
 type reportedReleases []reportedRelease
 
+// isFinal reports whether no new total may be worked out. The other agent may have sent and forgotten its own by now, and the
+// difference between the two could show single labels.
+func (r reportedRelease) isFinal() bool { return r.ended != 0 && clock.Now()-r.ended >= lateLabelsFor }
+
 // omits reports whether the tally is of no use to HQ. Of an ended release it only keeps the plant's figures.
 func (r reportedRelease) omits(t health.Tally) bool {
 	return r.ended != 0 && (t.Version == "" || t.Span.Minutes == 0)
 }
 
-// toReport returns the plan's releases, and after them those that have lately ended. It needs e.mu.
+// toReport returns the plan's releases, and after them those that have ended and are not yet final. It needs e.mu.
 func (e *evidence) toReport(m *fence.Memory, model fleet.ModelName) (all reportedReleases) {
 	before, now := e.reported[model], clock.Now()
 	for _, r := range gate.Releases(m, model, e.shipped) {
@@ -45,17 +49,15 @@ func (e *evidence) toReport(m *fence.Memory, model fleet.ModelName) (all reporte
 		if r.ended == 0 {
 			r.ended = now
 		}
-		if now-r.ended < reportEndedFor {
-			r.NoteShipped(m.Plan, e.shipped)
-			all = append(all, r)
-		}
+		r.NoteShipped(m.Plan, e.shipped)
+		all = append(all, r)
 	}
 	if e.reported == nil {
 		e.reported = map[fleet.ModelName]reportedReleases{}
 	}
 	e.reported[model] = all
 	e.reportedUnsaved = e.reportedUnsaved || !slices.EqualFunc(all, before, func(a, b reportedRelease) bool { return a.listed == b.listed && a.ended == b.ended })
-	return all
+	return slices.DeleteFunc(slices.Clone(all), reportedRelease.isFinal)
 }
 
 // has says whether the trial is of one of the releases.
