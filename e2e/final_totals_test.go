@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/lab/traffic"
+)
+
+// The labels come late, so all of them reach the plant during the cut.
+func TestQualityGetsTheLabelsOfAPlantThatIsCutOffForHoursAfterARollback(t *testing.T) {
+	if inVirtualTime(t, TestQualityGetsTheLabelsOfAPlantThatIsCutOffForHoursAfterARollback) {
+		return
+	}
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}]}]\n", traffic: func(o *traffic.Options) {
+		o.Rejects.Delay, o.Passes.Delay = time.Minute, time.Minute
+	}})
+	r.publish("v2", goodModel)
+	r.start("v2", "waves: [{on: [p01]}]\n"+neverPassingGate)
+	r.awaitServing("p01", "v2")
+	time.Sleep(30 * time.Second)
+	r.run("rollback", "v2", "--wait")
+	r.cut("p01")
+	labels := func() (shown int64) {
+		for _, row := range decode[[]api.Quality](r.run("quality", "v2", "--plant", "p01", "--every", "all", "-o", "json")) {
+			shown += row.Labels
+		}
+		return shown
+	}
+	before := labels()
+	time.Sleep(2 * time.Minute)
+	must(t, r.cameras.stop())
+	r.kill("p01/site")
+	time.Sleep(70 * time.Minute)
+	r.boot("p01/site")
+	r.heal("p01")
+	r.await(func() error {
+		if after := labels(); after <= before {
+			return fmt.Errorf("quality has %d labels, and had %d before the cut", after, before)
+		}
+		return nil
+	})
+}
