@@ -108,7 +108,8 @@ func (s settlement) visitRollout(v plan.Version) {
 	for line, place := range targets.Lines {
 		basis, said := recorded[line]
 		takenAway := said && basis == plan.NoBasis
-		if takenAway || r.turnHasCome(place) && !(lasts && old.turnHasCome(oldTargets.Lines[line])) {
+		hasOne := lasts && old.turnHasCome(oldTargets.Lines[line])
+		if takenAway || r.turnHasCome(place) && !hasOne {
 			s.needsBasis(line, r.Release)
 		}
 	}

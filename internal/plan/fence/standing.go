@@ -127,7 +127,7 @@ func (t rules[S]) standing() (s Standing) {
 			lastResort = bar
 		}
 		// A line tries only its newest release, and none whose files an offer brings again.
-		if (r.Taken() || target) && !(offered && t.sameFiles(r, s.Offer.Release)) {
+		if broughtAgain := offered && t.sameFiles(r, s.Offer.Release); (r.Taken() || target) && !broughtAgain {
 			s.Barred = append(s.Barred, Bar{r, why})
 		}
 		target = false
