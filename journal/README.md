@@ -29,6 +29,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Which lines a model is for](product-tags.md)
 - [Knowing which lines can run a model](knowing-the-runners.md)
 - [One account of the fleet](one-account.md)
+- [One standing for each line, and no serving without a basis](one-standing.md)
 - [The report on a rollback, and a release from the browser](report-on-a-rollback.md)
 - [What HQ cannot know about people and silent nodes](limits-of-rollbacks-and-two-people.md)
 - [Open faults of rollouts and rollbacks](open-fleet.md)
