@@ -112,8 +112,11 @@ func (s *Store) Run(ctx context.Context) error {
 	return nil
 }
 
+// sweep does nothing during a fetch. If it waited, it would hold up every later snapshot too.
 func (s *Store) sweep() error {
-	s.adding.Lock()
+	if !s.adding.TryLock() {
+		return nil
+	}
 	defer s.adding.Unlock()
 	s.mu.Lock()
 	keep := append(slices.Collect(maps.Keys(s.used)), s.newest)
