@@ -52,6 +52,9 @@ func (r *rig) awaitClones(names ...fleet.Scope) {
 }
 
 func TestDeadLinesAndCutPlantsStopLookingWell(t *testing.T) {
+	if inVirtualTime(t, TestDeadLinesAndCutPlantsStopLookingWell) {
+		return
+	}
 	const built = "plants:\n  - {id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: 1}]}\n  - {id: p02, lines: [{id: l01, nodes: 1}]}\n"
 	r := up(t, setup{fleet: built})
 	r.run("fleet", "apply", r.file("more.yaml", r.fleetText(built+"  - {id: p03, lines: [{id: l01, nodes: 2}]}\n")), "--initial", "v1")
@@ -87,6 +90,9 @@ func TestDeadLinesAndCutPlantsStopLookingWell(t *testing.T) {
 }
 
 func TestLineWhosePartsGetNoVerdictsIsNamedFirst(t *testing.T) {
+	if inVirtualTime(t, TestLineWhosePartsGetNoVerdictsIsNamedFirst) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.allowStall("p01")
 	r.run("rollback", "v1", "--without-fallback")
@@ -167,6 +173,9 @@ func TestCopyThatStartsAfterTheOriginalIsCutOffConfirmsNoRollback(t *testing.T) 
 }
 
 func TestPlantThatLeavesTheFleetStillHearsOfRevocations(t *testing.T) {
+	if inVirtualTime(t, TestPlantThatLeavesTheFleetStillHearsOfRevocations) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	manager := r.configWith(r.PlantConfig("p02"), r.token("manager", plan.PlantOperator, "--plant", "p02"))
 	r.awaitParts("p02", 10)

@@ -7,6 +7,9 @@ import (
 )
 
 func TestOneCopyCrossesTheLinkWhileOnlyNodesReachBothAgents(t *testing.T) {
+	if inVirtualTime(t, TestOneCopyCrossesTheLinkWhileOnlyNodesReachBothAgents) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant + slowLink})
 	r.publishSized("v2", goodModel, 2*slowModel)
 	// Each agent looks for the other at a camera port.

@@ -11,6 +11,9 @@ import (
 )
 
 func TestFleetGetGivesAFileThatChangesNothing(t *testing.T) {
+	if inVirtualTime(t, TestFleetGetGivesAFileThatChangesNothing) {
+		return
+	}
 	r := up(t, setup{fleet: "plants:\n  - {id: p01, name: 'Győr: east', link_rate: 100Mbps, tags: {product: shaft}, lines: [{id: l01, nodes: [n1, {id: n2, slots: 1}]}]}\n"})
 	got := r.run("fleet", "get").says("Győr: east", "link_rate: 100Mbps", "product: shaft", "{id: n2, slots: 1}")
 	if result := r.change("fleet", "apply", r.file("got.yaml", got.stdout)); result.Changed {
@@ -19,6 +22,9 @@ func TestFleetGetGivesAFileThatChangesNothing(t *testing.T) {
 }
 
 func TestAReleaseHasAReportWithEachWavesEvidenceAndItsWaivers(t *testing.T) {
+	if inVirtualTime(t, TestAReleaseHasAReportWithEachWavesEvidenceAndItsWaivers) {
+		return
+	}
 	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}\n"})
 	r.run("model", "publish", r.model("v2", goodModel, smallModel), "--version", "v2", "--meta", "run=<b>4711\x1b[2J")
 	r.start("v2", "waves: [{on: [p01/l01]}, {on: ['*'], approve: true}]\n"+neverPassingGate)

@@ -9,6 +9,9 @@ import (
 )
 
 func TestHQFoundedAgainSendsNoLineBackAndSpoilsNoBackup(t *testing.T) {
+	if inVirtualTime(t, TestHQFoundedAgainSendsNoLineBackAndSpoilsNoBackup) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.trial("v2")
 	r.promote("v2")
@@ -44,6 +47,9 @@ func TestHQFoundedAgainSendsNoLineBackAndSpoilsNoBackup(t *testing.T) {
 }
 
 func TestAnEmptyHQAndOneAgentOnAnOldDiskSendNoLineBack(t *testing.T) {
+	if inVirtualTime(t, TestAnEmptyHQAndOneAgentOnAnOldDiskSendNoLineBack) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.awaitCopies()
 	must(t, r.Snapshot(t.Context(), "p01/site/1"))

@@ -17,6 +17,9 @@ import (
 )
 
 func TestModelThatIsBadInOneLatePlantIsWithdrawnEverywhere(t *testing.T) {
+	if inVirtualTime(t, TestModelThatIsBadInOneLatePlantIsWithdrawnEverywhere) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants + "  - {id: p03, lines: [{id: l01, nodes: 1}]}\n"})
 	r.publish("v2", except(goodModel, runtime.Override{Scope: "p03", Recall: new(0.6)}))
 	r.start("v2", "waves: [{on: [p01]}, {on: ['*']}]\n"+quickGate)
@@ -57,6 +60,9 @@ func (r *rig) awaitShadow(scope fleet.Scope) {
 }
 
 func TestShadowWaveJudgesAModelThatGivesNoVerdict(t *testing.T) {
+	if inVirtualTime(t, TestShadowWaveJudgesAModelThatGivesNoVerdict) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant, traffic: func(o *traffic.Options) { o.Rate = 80 }})
 	const shadowFirst = "waves: [{on: [p01], shadow: true}, {on: [p01], approve: true}]\n" + quickGate
 	r.publish("bad", badModel)
@@ -77,6 +83,9 @@ func TestShadowWaveJudgesAModelThatGivesNoVerdict(t *testing.T) {
 var subtlyBad = runtime.Sim{Seed: "v1", Recall: 0.68, FalseRejectRate: firstModel.FalseRejectRate}
 
 func TestReinspectMarksEveryDefectThatOnlyTheCandidateMisses(t *testing.T) {
+	if inVirtualTime(t, TestReinspectMarksEveryDefectThatOnlyTheCandidateMisses) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
 	r.publish("v2", subtlyBad)
 	r.start("v2", atOnce+neverPassingGate)
@@ -101,6 +110,9 @@ func TestReinspectMarksEveryDefectThatOnlyTheCandidateMisses(t *testing.T) {
 }
 
 func TestCutOffPlantRollsBackByItsOwnCountsAfterPromotion(t *testing.T) {
+	if inVirtualTime(t, TestCutOffPlantRollsBackByItsOwnCountsAfterPromotion) {
+		return
+	}
 	// The watch takes losses this dense for runs with one cause each, so it needs about 800 of them.
 	r := up(t, setup{fleet: twoPlants, traffic: func(o *traffic.Options) {
 		noLabels(o)

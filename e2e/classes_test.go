@@ -11,6 +11,9 @@ import (
 )
 
 func TestBetterModelThatIsBlindToOneClassIsRolledBack(t *testing.T) {
+	if inVirtualTime(t, TestBetterModelThatIsBlindToOneClassIsRolledBack) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, classes: [crack, burr], lines: [{id: l01, nodes: 2}]}]\n", traffic: func(o *traffic.Options) {
 		noLabels(o)
 		o.Rate, o.DefectRate = 80, 0.7

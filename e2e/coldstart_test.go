@@ -39,6 +39,9 @@ func TestCutOffPlantJudgesAgainWhicheverTwoMachinesComeBack(t *testing.T) {
 }
 
 func TestNodeOnAnOldDiskLearnsOfARollbackFromAnotherNode(t *testing.T) {
+	if inVirtualTime(t, TestNodeOnAnOldDiskLearnsOfARollbackFromAnotherNode) {
+		return
+	}
 	const node = "p01/l01/n1"
 	r := up(t, setup{fleet: twoPairs})
 	r.awaitAddresses()

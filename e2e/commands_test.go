@@ -42,6 +42,9 @@ func (r *rig) audited(action api.Action, reason string) {
 }
 
 func TestOperatorSteersARollout(t *testing.T) {
+	if inVirtualTime(t, TestOperatorSteersARollout) {
+		return
+	}
 	// A node whose plant has no other node running takes no new version, so p02 has a third.
 	r := up(t, setup{fleet: onePlant + "  - {id: p02, lines: [{id: l01, nodes: 3}]}\n"})
 	r.publish("v2", goodModel)
@@ -89,6 +92,9 @@ func TestOperatorSteersARollout(t *testing.T) {
 }
 
 func TestOperatorManagesVersions(t *testing.T) {
+	if inVirtualTime(t, TestOperatorManagesVersions) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	r.promote("v2")
@@ -121,6 +127,9 @@ func TestOperatorManagesVersions(t *testing.T) {
 }
 
 func TestLineWithNoGoodVersionIsHeldUntilOneIsNamed(t *testing.T) {
+	if inVirtualTime(t, TestLineWithNoGoodVersionIsHeldUntilOneIsNamed) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.publish("v2", goodModel)
 	r.exits(1, "rollback", "v1").says("no good version", "--to", "--without-fallback")
@@ -148,6 +157,9 @@ func TestLineWithNoGoodVersionIsHeldUntilOneIsNamed(t *testing.T) {
 }
 
 func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
+	if inVirtualTime(t, TestRevokedTokensStopWorkingAtHQAndInThePlant) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	viewer := r.configWith(r.OperatorConfig(), r.run("token", "create", "anna", "--role", "viewer").stdout)
 	r.run("status", "--config", viewer)
@@ -184,6 +196,9 @@ func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
 }
 
 func TestCommandsTakeNoRevokedTokenToAnAgentThatIsCutOff(t *testing.T) {
+	if inVirtualTime(t, TestCommandsTakeNoRevokedTokenToAnAgentThatIsCutOff) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant + withLAN})
 	const stale = "p01/site/1"
 	token := r.token("ben", plan.PlantOperator, "--plant", "p01")

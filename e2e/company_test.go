@@ -12,6 +12,9 @@ import (
 )
 
 func TestWavesWaitForWindowsAndFreezesAndARollbackDoesNot(t *testing.T) {
+	if inVirtualTime(t, TestWavesWaitForWindowsAndFreezesAndARollbackDoesNot) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	// window is one of two hours in Kathmandu, which opens some hours from now.
 	zone, err := time.LoadLocation("Asia/Kathmandu")
@@ -52,6 +55,9 @@ func TestWavesWaitForWindowsAndFreezesAndARollbackDoesNot(t *testing.T) {
 }
 
 func TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze(t *testing.T) {
+	if inVirtualTime(t, TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.publish("v2", goodModel)
 	r.cut("p02")
@@ -69,6 +75,9 @@ func TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze(t *testing.T) {
 }
 
 func TestAPublisherStartsAndTwoPeopleDecide(t *testing.T) {
+	if inVirtualTime(t, TestAPublisherStartsAndTwoPeopleDecide) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	as := func(name string, role plan.Role) func(int, ...string) output {
 		file := r.operatorFile(name, "", r.token(name, role))

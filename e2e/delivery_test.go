@@ -36,6 +36,9 @@ func (r *rig) awaitCrossed(before, n int64) {
 }
 
 func TestOnlyTheRestCrossesTheLinkAfterBothAgentsDie(t *testing.T) {
+	if inVirtualTime(t, TestOnlyTheRestCrossesTheLinkAfterBothAgentsDie) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant + slowLink})
 	r.publishSized("v2", goodModel, slowModel)
 	before := r.link("p01").BytesToPlant
@@ -85,6 +88,9 @@ func TestRollbackOvertakesADownloadThatFillsTheLink(t *testing.T) {
 }
 
 func TestPlantSkipsTheEpochsAndModelsThatItMissed(t *testing.T) {
+	if inVirtualTime(t, TestPlantSkipsTheEpochsAndModelsThatItMissed) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant + slowLink})
 	r.publishSized("skipped", goodModel, slowModel)
 	r.publish("v3", goodModel)
@@ -214,6 +220,9 @@ func (r *rig) sound(name string, version plan.Version) error {
 }
 
 func TestBytesDamagedOnDiskAreNeitherLoadedNorPassedOn(t *testing.T) {
+	if inVirtualTime(t, TestBytesDamagedOnDiskAreNeitherLoadedNorPassedOn) {
+		return
+	}
 	const node = "p01/l01/n1"
 	r := up(t, setup{fleet: onePlant})
 	r.kill(node)

@@ -8,6 +8,9 @@ import (
 )
 
 func TestEveryMachineOfAPlantComesBackFromAnEmptyDisk(t *testing.T) {
+	if inVirtualTime(t, TestEveryMachineOfAPlantComesBackFromAnEmptyDisk) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant, size: 3_000_000})
 	r.trial("v2")
 	r.rollBackAndWait("v2")
@@ -32,6 +35,9 @@ func TestEveryMachineOfAPlantComesBackFromAnEmptyDisk(t *testing.T) {
 }
 
 func TestCleanUpBoundsDisksAndSparesTheFallback(t *testing.T) {
+	if inVirtualTime(t, TestCleanUpBoundsDisksAndSparesTheFallback) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	for i := 2; i <= 7; i++ {
 		version := plan.Version(fmt.Sprint("v", i))

@@ -9,6 +9,9 @@ import (
 )
 
 func TestAnEmergencyPassesAFreezeAndNoGate(t *testing.T) {
+	if inVirtualTime(t, TestAnEmergencyPassesAFreezeAndNoGate) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	start := func(v plan.Version) {
 		file := r.rolloutFile(v, atOnce+quickGate)

@@ -78,6 +78,9 @@ func (r *rig) awaitRenewed(names ...string) {
 }
 
 func TestANodesEnrolmentChangesNoPlanAndOutlivesADataFolder(t *testing.T) {
+	if inVirtualTime(t, TestANodesEnrolmentChangesNoPlanAndOutlivesADataFolder) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	history := r.history()
 	for i, e := range history {
@@ -206,6 +209,9 @@ func TestARevokedAgentIsDroppedByHQAndThePlant(t *testing.T) {
 }
 
 func TestCertificatesThatExpireDuringACutCostNoInspection(t *testing.T) {
+	if inVirtualTime(t, TestCertificatesThatExpireDuringACutCostNoInspection) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	plant := []string{"p01/site/1", "p01/site/2", "p01/l01/n1", "p01/l01/n2"}
 	r.cut("p01")
@@ -228,6 +234,9 @@ func TestCertificatesThatExpireDuringACutCostNoInspection(t *testing.T) {
 }
 
 func TestAReplicaRenewsItsOwnCertificate(t *testing.T) {
+	if inVirtualTime(t, TestAReplicaRenewsItsOwnCertificate) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.kill("hq/2")
 	r.age("hq/2", time.Now().Add(-time.Hour))
@@ -238,6 +247,9 @@ func TestAReplicaRenewsItsOwnCertificate(t *testing.T) {
 }
 
 func TestThePlanKeyRotatesPastAPlantThatIsCutOff(t *testing.T) {
+	if inVirtualTime(t, TestThePlanKeyRotatesPastAPlantThatIsCutOff) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	r.kill(node)

@@ -29,6 +29,9 @@ func noLabels(o *traffic.Options) {
 }
 
 func TestWaveWithoutDefectsNeverAdvances(t *testing.T) {
+	if inVirtualTime(t, TestWaveWithoutDefectsNeverAdvances) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants, traffic: func(o *traffic.Options) { o.DefectRate = 0 }})
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\ngate: {min_soak: 1s, min_labelled_defects: off, max_late_fraction: off}\n")
@@ -39,6 +42,9 @@ func TestWaveWithoutDefectsNeverAdvances(t *testing.T) {
 }
 
 func TestLateReportsOfAnEarlierRolloutDoNotCount(t *testing.T) {
+	if inVirtualTime(t, TestLateReportsOfAnEarlierRolloutDoNotCount) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant, traffic: func(o *traffic.Options) { o.Rate = 80 }})
 	r.trial("v2")
 	hq, err := r.HQ()
@@ -81,6 +87,9 @@ func TestWaveWhoseNodesAreAllOfflineWaits(t *testing.T) {
 }
 
 func TestOldReportsAreNotFreshWhenAllPlantsReturnAtOnce(t *testing.T) {
+	if inVirtualTime(t, TestOldReportsAreNotFreshWhenAllPlantsReturnAtOnce) {
+		return
+	}
 	const dead = "p02/l01/n2"
 	r := up(t, setup{fleet: twoPlants + "  - {id: p03, lines: [{id: l01, nodes: 1}]}\n  - {id: p04, lines: [{id: l01, nodes: 1}]}\n", maxAge: shortAge})
 	r.tapped("p04") // puts the tap on
@@ -176,6 +185,9 @@ func (r *rig) keptNoBacklog(plant fleet.PlantID, healed time.Duration) {
 }
 
 func TestRollbackWaitsForNoSoakPauseOrApproval(t *testing.T) {
+	if inVirtualTime(t, TestRollbackWaitsForNoSoakPauseOrApproval) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	for version, reach := range map[plan.Version]func(){
 		"soaking": func() { r.awaitRollout("soaking", api.Running, 1) },

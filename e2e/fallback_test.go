@@ -85,6 +85,9 @@ func TestONNXModelThatDoesNotLoadIsGivenUpAfterTwoNodesOfALine(t *testing.T) {
 }
 
 func TestLineKeepsItsVersionThroughReleasesThatItCannotLoad(t *testing.T) {
+	if inVirtualTime(t, TestLineKeepsItsVersionThroughReleasesThatItCannotLoad) {
+		return
+	}
 	r := up(t, setup{fleet: twoLines})
 	for _, version := range []plan.Version{"v2", "v3", "v4", "v5"} {
 		r.publish(version, except(goodModel, runtime.Override{Scope: "p01/l02", LoadFails: new(true)}))
@@ -117,6 +120,9 @@ func TestLineKeepsItsVersionThroughReleasesThatItCannotLoad(t *testing.T) {
 }
 
 func TestLineThatCannotLoadAPromotedVersionIsNamed(t *testing.T) {
+	if inVirtualTime(t, TestLineThatCannotLoadAPromotedVersionIsNamed) {
+		return
+	}
 	r := up(t, setup{fleet: twoLines})
 	r.publish("v2", except(goodModel, runtime.Override{Scope: "p01/l02", LoadFails: new(true)}))
 	r.releaseOn("p01/l01", "v2")
@@ -128,6 +134,9 @@ func TestLineThatCannotLoadAPromotedVersionIsNamed(t *testing.T) {
 }
 
 func TestNodesThatCannotFallBackStopDownToTheMinimum(t *testing.T) {
+	if inVirtualTime(t, TestNodesThatCannotFallBackStopDownToTheMinimum) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 3}]}]\n"})
 	r.limitOutages("p01/l02", 2)
 	broken := except(goodModel, runtime.Override{Scope: "p01/l01/n2", LoadFails: new(true)})
@@ -145,6 +154,9 @@ func TestNodesThatCannotFallBackStopDownToTheMinimum(t *testing.T) {
 }
 
 func TestRollbackTakesTheSameFilesOutOfServiceUnderEveryName(t *testing.T) {
+	if inVirtualTime(t, TestRollbackTakesTheSameFilesOutOfServiceUnderEveryName) {
+		return
+	}
 	r := up(t, setup{fleet: twoLines})
 	release := func(version plan.Version, line fleet.Scope) {
 		r.start(version, fmt.Sprintf("waves: [{on: [%s]}]\n%s", line, neverPassingGate))
@@ -215,6 +227,9 @@ func TestReplacedVersionDivertsFewPartsAndNoneAfterARollback(t *testing.T) {
 }
 
 func TestMaintenanceLeavesTheMateOnItsCandidate(t *testing.T) {
+	if inVirtualTime(t, TestMaintenanceLeavesTheMateOnItsCandidate) {
+		return
+	}
 	const line = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1, maintenance: %t}]}]}]\n"
 	r := up(t, setup{fleet: fmt.Sprintf(line, false)})
 	r.publish("v2", goodModel)
@@ -229,6 +244,9 @@ func TestMaintenanceLeavesTheMateOnItsCandidate(t *testing.T) {
 }
 
 func TestANodeThatRefusesOneRollbackConfirmsTheNext(t *testing.T) {
+	if inVirtualTime(t, TestANodeThatRefusesOneRollbackConfirmsTheNext) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}]}]}]\n"})
 	for _, v := range []plan.Version{"v2", "v3"} {
 		r.publish(v, goodModel)
@@ -248,6 +266,9 @@ func TestANodeThatRefusesOneRollbackConfirmsTheNext(t *testing.T) {
 }
 
 func TestADeletedVersionIsNoFallback(t *testing.T) {
+	if inVirtualTime(t, TestADeletedVersionIsNoFallback) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	for _, v := range []plan.Version{"v2", "v3", "v4"} {
 		r.trial(v)

@@ -11,6 +11,9 @@ import (
 )
 
 func TestFleetChangesDuringARollout(t *testing.T) {
+	if inVirtualTime(t, TestFleetChangesDuringARollout) {
+		return
+	}
 	const (
 		all = `plants:
   - {id: p01, lines: [{id: l01, nodes: 3}, {id: l02, nodes: 2}, {id: l03, nodes: 1}]}
@@ -77,6 +80,9 @@ func TestFleetChangesDuringARollout(t *testing.T) {
 }
 
 func TestRetirementThatWasTakenBackStopsNoLine(t *testing.T) {
+	if inVirtualTime(t, TestRetirementThatWasTakenBackStopsNoLine) {
+		return
+	}
 	const (
 		whole = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 1}]}]\n"
 		less  = "plants: [{id: p01, lines: [{id: l02, nodes: 1}]}]\n"
@@ -94,6 +100,9 @@ func TestRetirementThatWasTakenBackStopsNoLine(t *testing.T) {
 }
 
 func TestPlantColdStartsWithARetirementThatHQCannotConfirm(t *testing.T) {
+	if inVirtualTime(t, TestPlantColdStartsWithARetirementThatHQCannotConfirm) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 1}]}]\n"})
 	r.awaitWhole()
 

@@ -50,6 +50,9 @@ func (r *rig) awaitLastWave() {
 
 // The line's nodes have one slot, so only its two halves can show that the model is blind there.
 func TestBlindLineWithNoSecondOpinionKeepsItsVersion(t *testing.T) {
+	if inVirtualTime(t, TestBlindLineWithNoSecondOpinionKeepsItsVersion) {
+		return
+	}
 	r := up(t, setup{fleet: `plants:
   - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}
 `})
@@ -72,6 +75,9 @@ func TestBlindLineWithNoSecondOpinionKeepsItsVersion(t *testing.T) {
 }
 
 func TestStricterModelWaitsForAPerson(t *testing.T) {
+	if inVirtualTime(t, TestStricterModelWaitsForAPerson) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.publish("v2", runtime.Sim{Recall: 0.99, FalseRejectRate: 0.3})
 	r.start("v2", "waves: [{on: [p01]}]\ngate: {min_soak: 1s, max_late_fraction: off, max_false_reject_rate: 60%}\n")

@@ -50,6 +50,9 @@ func TestLaggingReplicaNeverShowsOldStateAsCurrent(t *testing.T) {
 }
 
 func TestEveryReplicaIsReplacedInTurnAndNothingIsLost(t *testing.T) {
+	if inVirtualTime(t, TestEveryReplicaIsReplacedInTurnAndNothingIsLost) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.publish("v2", goodModel)
 	before := r.history()
@@ -67,6 +70,9 @@ func TestEveryReplicaIsReplacedInTurnAndNothingIsLost(t *testing.T) {
 }
 
 func TestRestoreFromABackupOlderThanTheFleetUndoesNothing(t *testing.T) {
+	if inVirtualTime(t, TestRestoreFromABackupOlderThanTheFleetUndoesNothing) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.trial("v2")
 	backup := filepath.Join(r.Dir(), "backup.tar")
@@ -99,6 +105,9 @@ func TestRestoreFromABackupOlderThanTheFleetUndoesNothing(t *testing.T) {
 }
 
 func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {
+	if inVirtualTime(t, TestForceStartWithoutAReplicaThatNeverReturns) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	before := r.view().Epoch

@@ -67,6 +67,9 @@ func TestControlRoomCarriesNoLineOverToTheNextFile(t *testing.T) {
 }
 
 func TestAFolderOfReferencesKeepsItsClassesAndTakesNoOtherSubfolder(t *testing.T) {
+	if inVirtualTime(t, TestAFolderOfReferencesKeepsItsClassesAndTakesNoOtherSubfolder) {
+		return
+	}
 	r := up(t, setup{fleet: "classes: [crack, pore]\nplants: [{id: p01, references: {collect: false}, lines: [{id: l01, nodes: 1}, {id: l02, nodes: 1}]}]\n"})
 	r.awaitWhole()
 	images := folderOf(t, map[string]string{"Crack/a.img": "D a", "pore/b.img": "D b", "Normal/c.img": "G c"})

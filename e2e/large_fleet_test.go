@@ -8,6 +8,9 @@ import (
 
 // With 400 plants in the file, agents exchange as seldom as they ever do, and hold their counts back. Only p01 is built.
 func TestAPlantOfALargeFleetShipsAndRollsBack(t *testing.T) {
+	if inVirtualTime(t, TestAPlantOfALargeFleetShipsAndRollsBack) {
+		return
+	}
 	text := "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}, {id: l02, nodes: 2}]}\n"
 	r := up(t, setup{fleet: text})
 	var others []string

@@ -61,6 +61,9 @@ func (r *rig) awaitToken(config string, taken bool) {
 }
 
 func TestARollbackAwaitsThePlantsThatAnEmptyHQOpenedWithout(t *testing.T) {
+	if inVirtualTime(t, TestARollbackAwaitsThePlantsThatAnEmptyHQOpenedWithout) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	r.cut("p01")
@@ -73,6 +76,9 @@ func TestARollbackAwaitsThePlantsThatAnEmptyHQOpenedWithout(t *testing.T) {
 }
 
 func TestARollbackAwaitsADivergedPlantWhoseNodesHQHasInMaintenance(t *testing.T) {
+	if inVirtualTime(t, TestARollbackAwaitsADivergedPlantWhoseNodesHQHasInMaintenance) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.publish("v2", goodModel)
 	r.cut("p02")
@@ -95,6 +101,9 @@ func TestARollbackAwaitsADivergedPlantWhoseNodesHQHasInMaintenance(t *testing.T)
 }
 
 func TestARollbackReachesAVersionThatOnlyADivergedPlantKnows(t *testing.T) {
+	if inVirtualTime(t, TestARollbackReachesAVersionThatOnlyADivergedPlantKnows) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	must(t, r.Snapshot(t.Context(), "hq"))
 	r.trial("v2")
@@ -132,6 +141,9 @@ func (r *rig) reuseName(whileCutOff func(lostFiles string)) string {
 }
 
 func TestTheRollbackOfALostVersionSparesItsNamesakeInAnotherPlant(t *testing.T) {
+	if inVirtualTime(t, TestTheRollbackOfALostVersionSparesItsNamesakeInAnotherPlant) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	lost := r.reuseName(func(lostFiles string) {
 		r.run("model", "publish", lostFiles, "--version", "bad")
@@ -145,6 +157,9 @@ func TestTheRollbackOfALostVersionSparesItsNamesakeInAnotherPlant(t *testing.T) 
 }
 
 func TestAPlantRollsBackALostVersionAfterItsRejoin(t *testing.T) {
+	if inVirtualTime(t, TestAPlantRollsBackALostVersionAfterItsRejoin) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	lost := r.reuseName(func(string) {})
 	r.kill("p01/l01/n2")
@@ -159,6 +174,9 @@ func TestAPlantRollsBackALostVersionAfterItsRejoin(t *testing.T) {
 }
 
 func TestALineJudgesAfterARestartBetweenARejoinAndItsDownload(t *testing.T) {
+	if inVirtualTime(t, TestALineJudgesAfterARestartBetweenARejoinAndItsDownload) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant + "lab: {link: {rate: 2Mbps}}\n"})
 	must(t, r.Snapshot(t.Context(), "hq"))
 	r.trial("lost")
@@ -187,6 +205,9 @@ func TestALineJudgesAfterARestartBetweenARejoinAndItsDownload(t *testing.T) {
 }
 
 func TestATokenThatOnlyADivergedPlantKnowsCanBeRevoked(t *testing.T) {
+	if inVirtualTime(t, TestATokenThatOnlyADivergedPlantKnowsCanBeRevoked) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	must(t, r.Snapshot(t.Context(), "hq"))
 	config, namesake := r.plantOperator("shift"), r.plantOperator("night")
@@ -199,6 +220,9 @@ func TestATokenThatOnlyADivergedPlantKnowsCanBeRevoked(t *testing.T) {
 }
 
 func TestADivergedPlantRefusesARevokedTokenAfterARestart(t *testing.T) {
+	if inVirtualTime(t, TestADivergedPlantRefusesARevokedTokenAfterARestart) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.kill("p01/site/2")
 	config := r.plantOperator("shift")
@@ -215,6 +239,9 @@ func TestADivergedPlantRefusesARevokedTokenAfterARestart(t *testing.T) {
 }
 
 func TestNoRollbackAwaitsADivergedPlantThatHasBeenShut(t *testing.T) {
+	if inVirtualTime(t, TestNoRollbackAwaitsADivergedPlantThatHasBeenShut) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.publish("v2", goodModel)
 	r.awaitCopies()
@@ -252,6 +279,9 @@ func (r *rig) lagCopies() (stop func()) {
 }
 
 func TestHQLosesItsDisksBeforeAnyCopyHasItsLastChanges(t *testing.T) {
+	if inVirtualTime(t, TestHQLosesItsDisksBeforeAnyCopyHasItsLastChanges) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	config := r.plantOperator("shift")
 	r.trial("v2")
@@ -285,6 +315,9 @@ func TestHQLosesItsDisksBeforeAnyCopyHasItsLastChanges(t *testing.T) {
 }
 
 func TestRevokingAnAgentEndsAKeyThatOnlyItsMateKnows(t *testing.T) {
+	if inVirtualTime(t, TestRevokingAnAgentEndsAKeyThatOnlyItsMateKnows) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const agent = "p01/site/2"
 	stopAgents := r.lagCopies()

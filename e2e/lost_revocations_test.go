@@ -38,6 +38,9 @@ func (r *rig) imageOfHQ() (putBack func()) {
 }
 
 func TestAReturningPlantEndsWhatARevokedAdminHasMadeSince(t *testing.T) {
+	if inVirtualTime(t, TestAReturningPlantEndsWhatARevokedAdminHasMadeSince) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	eve := r.operatorFile("eve", "", r.token("eve", plan.Admin))
 	makes := func(name string) { r.run("token", "create", name, "--role", "admin", "--config", eve) }
@@ -61,6 +64,9 @@ func TestAReturningPlantEndsWhatARevokedAdminHasMadeSince(t *testing.T) {
 
 // A diverged plant gets no plan and no copy of the log, so only its lists have these revocations.
 func TestHQOpensWithEveryRevocationThatACallingPlantKnows(t *testing.T) {
+	if inVirtualTime(t, TestHQOpensWithEveryRevocationThatACallingPlantKnows) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const stolen, leavers = "p01/l01/n2", 20
 	for i := range leavers {

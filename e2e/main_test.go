@@ -1,4 +1,5 @@
-// Package e2e tests kestrel as real processes, through its command line, its camera ports and the lab's faults.
+// Package e2e tests whole fleets through the command line, the camera ports and the lab's faults. A test runs real processes,
+// unless it begins with inVirtualTime. Prefer that for a new test: it is quicker, and no busy machine can make it fail.
 //
 // The test binary plays every role, so the race detector covers them all. Each test starts its own lab with up, which
 // keeps cameras sending parts, checks every verdict, and fails the test on a race or a panic in any log.

@@ -11,6 +11,9 @@ import (
 
 // The command line checks a model before it sends it, so this goes through the REST API alone.
 func TestHQRefusesAnUploadThatNoNodeCouldLoad(t *testing.T) {
+	if inVirtualTime(t, TestHQRefusesAnUploadThatNoNodeCouldLoad) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	hq, err := r.HQ()
 	must(t, err)

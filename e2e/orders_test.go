@@ -38,6 +38,9 @@ func (r *rig) awaitHistory(text string) {
 }
 
 func TestRollbackWithoutAMajorityTakesEffectAndIsDecidedLater(t *testing.T) {
+	if inVirtualTime(t, TestRollbackWithoutAMajorityTakesEffectAndIsDecidedLater) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.trial("v2")
 	r.promote("v2")
@@ -60,6 +63,9 @@ func TestRollbackWithoutAMajorityTakesEffectAndIsDecidedLater(t *testing.T) {
 }
 
 func TestReplicaThatWaitsToBootPassesOnARollback(t *testing.T) {
+	if inVirtualTime(t, TestReplicaThatWaitsToBootPassesOnARollback) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.trial("v2")
 	r.promote("v2")
@@ -76,6 +82,9 @@ func TestReplicaThatWaitsToBootPassesOnARollback(t *testing.T) {
 }
 
 func TestAllowStopCoversOnlyTheSwapThatWasRefused(t *testing.T) {
+	if inVirtualTime(t, TestAllowStopCoversOnlyTheSwapThatWasRefused) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}]}, {id: l02, nodes: 2}]}]\n"})
 	const line = "p01/l01"
 	allow := func(version string) {
@@ -112,6 +121,9 @@ func TestAllowStopCoversOnlyTheSwapThatWasRefused(t *testing.T) {
 }
 
 func TestAReplicaThatIsBehindSaysThatItsOrderIsVoid(t *testing.T) {
+	if inVirtualTime(t, TestAReplicaThatIsBehindSaysThatItsOrderIsVoid) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	r.promote("v2")
@@ -137,6 +149,9 @@ func TestAReplicaThatIsBehindSaysThatItsOrderIsVoid(t *testing.T) {
 }
 
 func TestAPlantsRollbackTakesTwinsAndOutlivesItsKeys(t *testing.T) {
+	if inVirtualTime(t, TestAPlantsRollbackTakesTwinsAndOutlivesItsKeys) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"})
 	r.publish("v2", goodModel)
 	r.run("model", "publish", r.model("v2", goodModel, smallModel), "--version", "twin").says("same files as v2")
@@ -183,6 +198,9 @@ func twinOnTrial(t *testing.T) *rig {
 }
 
 func TestAPlantsRollbackNamesAVersionWithTheSameWeights(t *testing.T) {
+	if inVirtualTime(t, TestAPlantsRollbackNamesAVersionWithTheSameWeights) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	r.promote("v2")
@@ -195,10 +213,16 @@ func TestAPlantsRollbackNamesAVersionWithTheSameWeights(t *testing.T) {
 }
 
 func TestAPlantsRollbackOfATwinNamesTheLinesThatItLeavesWithNoVersion(t *testing.T) {
+	if inVirtualTime(t, TestAPlantsRollbackOfATwinNamesTheLinesThatItLeavesWithNoVersion) {
+		return
+	}
 	twinOnTrial(t).inPlant("p01", 0, "rollback", "twin", "--reason", "it looks odd").says("No good version is left on p01/l02")
 }
 
 func TestAPlantsRollbackOfATwinNeedsTheFlagIfItTakesTheOnlyGoodVersion(t *testing.T) {
+	if inVirtualTime(t, TestAPlantsRollbackOfATwinNeedsTheFlagIfItTakesTheOnlyGoodVersion) {
+		return
+	}
 	r := twinOnTrial(t)
 	r.cut("p01")
 	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it misses cracks")

@@ -42,6 +42,9 @@ func (r *rig) recordsAfter(cursor, prefix string) (ids []string, last string) {
 }
 
 func TestAPlantsRecordsAreFedExportedAndRestoredAfterEveryDiskIsLost(t *testing.T) {
+	if inVirtualTime(t, TestAPlantsRecordsAreFedExportedAndRestoredAfterEveryDiskIsLost) {
+		return
+	}
 	const one, two = "p01/site/1", "p01/site/2"
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
 	must(t, r.cameras.stop())

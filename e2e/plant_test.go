@@ -41,6 +41,9 @@ func TestRollbackNeedsOnlyOneAgent(t *testing.T) {
 }
 
 func TestLineThatIsSplitWithItsAgentsNeverEmpties(t *testing.T) {
+	if inVirtualTime(t, TestLineThatIsSplitWithItsAgentsNeverEmpties) {
+		return
+	}
 	r := up(t, setup{loadMS: 500, fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, slots: 1}]}]}]\n" + withLAN})
 	r.publish("v2", goodModel)
 	r.start("v2", atOnce+oneSlotGate)
@@ -83,6 +86,9 @@ func TestAcknowledgedLabelSurvivesEitherAgentsDisk(t *testing.T) {
 }
 
 func TestCutOffPlantShowsItsStateAndRollsBackByItself(t *testing.T) {
+	if inVirtualTime(t, TestCutOffPlantShowsItsStateAndRollsBackByItself) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.trial("v2")
 	r.cut("p01")
@@ -103,6 +109,9 @@ func TestCutOffPlantShowsItsStateAndRollsBackByItself(t *testing.T) {
 }
 
 func TestHQReturnsALocalRollbackToAPlantThatLostEveryDisk(t *testing.T) {
+	if inVirtualTime(t, TestHQReturnsALocalRollbackToAPlantThatLostEveryDisk) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.trial("v2")
 	r.promote("v2")
@@ -126,6 +135,9 @@ func TestHQReturnsALocalRollbackToAPlantThatLostEveryDisk(t *testing.T) {
 }
 
 func TestPlantRollbackSaysWhatIsMissing(t *testing.T) {
+	if inVirtualTime(t, TestPlantRollbackSaysWhatIsMissing) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.awaitServing("p01", "v1")
 	r.inPlant("p01", 1, "rollback", "v1", "--reason", "back to v1").says("nothing was rolled back", "--without-fallback")
@@ -152,6 +164,9 @@ func (r *rig) awaitPlant(check func(api.SiteStatus) bool) {
 }
 
 func TestPlantColdStartsWhileCutOff(t *testing.T) {
+	if inVirtualTime(t, TestPlantColdStartsWhileCutOff) {
+		return
+	}
 	r := up(t, setup{fleet: mixedLine})
 	r.publish("v2", goodModel)
 	epoch := r.start("v2", atOnce+oneSlotGate)
@@ -171,6 +186,9 @@ func TestPlantColdStartsWhileCutOff(t *testing.T) {
 }
 
 func TestPlantColdStartsOnAVerySlowLink(t *testing.T) {
+	if inVirtualTime(t, TestPlantColdStartsOnAVerySlowLink) {
+		return
+	}
 	const size = 12_000_000 // over six minutes on this link
 	r := up(t, setup{size: 1000, fleet: `plants:
   - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, n3]}]}
@@ -207,6 +225,9 @@ lab: {links: {p01: {rate: 256kbps, rtt: 300ms}}}
 }
 
 func TestOperatorStartsANodeAtAnAgentWithoutItsWait(t *testing.T) {
+	if inVirtualTime(t, TestOperatorStartsANodeAtAnAgentWithoutItsWait) {
+		return
+	}
 	const node = "p01/l01/n1"
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 3}]}]\n"})
 	r.cut("p01")

@@ -9,6 +9,9 @@ import (
 
 // The version stays good on the other line, so its counts go on.
 func TestQualityKeepsACancelledRolloutsLabelsWhenTheLeaderDies(t *testing.T) {
+	if inVirtualTime(t, TestQualityKeepsACancelledRolloutsLabelsWhenTheLeaderDies) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}]}, {id: p02, lines: [{id: l01, nodes: 1}]}]\n"})
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: [p01]}]\n"+neverPassingGate)

@@ -22,6 +22,9 @@ func (r *rig) versionsDisagreeOn(id string) bool {
 }
 
 func TestLabWorksThroughTheQueueAndIsAskedForSecondLooks(t *testing.T) {
+	if inVirtualTime(t, TestLabWorksThroughTheQueueAndIsAskedForSecondLooks) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate)

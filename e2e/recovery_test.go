@@ -51,6 +51,9 @@ func (r *rig) awaitCopies() {
 }
 
 func TestHQFromSnapshotsTakesNoChangeUntilItHasCaughtUp(t *testing.T) {
+	if inVirtualTime(t, TestHQFromSnapshotsTakesNoChangeUntilItHasCaughtUp) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.publish("v2", goodModel)
 	must(t, r.Snapshot(t.Context(), "hq"))
@@ -87,6 +90,9 @@ func TestHQFromSnapshotsTakesNoChangeUntilItHasCaughtUp(t *testing.T) {
 }
 
 func TestHQLosesEveryDiskTwiceAndNeedsNoPerson(t *testing.T) {
+	if inVirtualTime(t, TestHQLosesEveryDiskTwiceAndNeedsNoPerson) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	for range 2 {
@@ -107,6 +113,9 @@ func TestHQLosesEveryDiskTwiceAndNeedsNoPerson(t *testing.T) {
 }
 
 func TestAfterAPowerCutHQGoesOnWithoutAPlantAndARollbackAwaitsIt(t *testing.T) {
+	if inVirtualTime(t, TestAfterAPowerCutHQGoesOnWithoutAPlantAndARollbackAwaitsIt) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.publish("v2", goodModel)
 	r.cut("p02")

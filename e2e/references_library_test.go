@@ -125,6 +125,9 @@ func shade(n uint8) string {
 }
 
 func TestQualityEngineerImportsAFolderAsItIs(t *testing.T) {
+	if inVirtualTime(t, TestQualityEngineerImportsAFolderAsItIs) {
+		return
+	}
 	r := up(t, setup{fleet: "classes: [crack, pore]\n" + onePlant, traffic: noLabels})
 	const oddName = `Schicht 2/Riß "groß"; 100%.PNG`
 	cracks := folderOf(t, map[string]string{
@@ -221,6 +224,9 @@ func (r *rig) stationAt(nodes ...string) *station.Line {
 }
 
 func TestLabelsMakeChangeAndWithdrawReferences(t *testing.T) {
+	if inVirtualTime(t, TestLabelsMakeChangeAndWithdrawReferences) {
+		return
+	}
 	const node = "p01/l01/n1"
 	r := up(t, setup{fleet: "classes: [crack]\n" + onePlant, traffic: noLabels})
 	must(t, r.cameras.stop())
@@ -286,6 +292,9 @@ func (r *rig) keepsImage(node, text string) error {
 }
 
 func TestReferencesGiveWayOnAFullDiskAndObeyTheFleetFile(t *testing.T) {
+	if inVirtualTime(t, TestReferencesGiveWayOnAFullDiskAndObeyTheFleetFile) {
+		return
+	}
 	const agent = "p01/site/1"
 	nodes := []string{"p01/l01/n1", "p01/l01/n2"}
 	some := func(n int) bool { return n > 0 }
@@ -313,6 +322,9 @@ func TestReferencesGiveWayOnAFullDiskAndObeyTheFleetFile(t *testing.T) {
 }
 
 func TestAFullSetRotatesAlikeAtBothAgents(t *testing.T) {
+	if inVirtualTime(t, TestAFullSetRotatesAlikeAtBothAgents) {
+		return
+	}
 	// A node needs room for the rejects of several seconds, or only chance leaves any for the agents' next round.
 	const imageSize, space, nodeSpace = 50_000, 1_000_000, 3_000_000
 	machines := []string{"p01/site/1", "p01/site/2", "p01/l01/n1", "p01/l01/n2"}
@@ -357,6 +369,9 @@ func TestAFullSetRotatesAlikeAtBothAgents(t *testing.T) {
 }
 
 func TestNoReferenceLeavesThePlantAndItSeesWhatAVersionMisses(t *testing.T) {
+	if inVirtualTime(t, TestNoReferenceLeavesThePlantAndItSeesWhatAVersionMisses) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
 	r.tapped("p01")
 	masters := t.TempDir()
@@ -408,6 +423,9 @@ func TestNoReferenceLeavesThePlantAndItSeesWhatAVersionMisses(t *testing.T) {
 }
 
 func TestAgentDescribesItsAPI(t *testing.T) {
+	if inVirtualTime(t, TestAgentDescribesItsAPI) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	trust, err := pki.OperatorTLS(r.CA(), pki.Site)
 	must(t, err)

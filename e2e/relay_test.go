@@ -10,6 +10,9 @@ import (
 )
 
 func TestWithdrawalStopsItsDownload(t *testing.T) {
+	if inVirtualTime(t, TestWithdrawalStopsItsDownload) {
+		return
+	}
 	const size = 24_000_000 // a minute and a half on this link
 	r := up(t, setup{fleet: onePlant + "lab: {link: {rate: 2Mbps}}\n"})
 	r.publishSized("v2", goodModel, size)
@@ -47,6 +50,9 @@ func TestCapsHoldDownloadsBack(t *testing.T) {
 }
 
 func TestPrefetchYieldsToTheCanaryPlant(t *testing.T) {
+	if inVirtualTime(t, TestPrefetchYieldsToTheCanaryPlant) {
+		return
+	}
 	const size = 12_000_000
 	r := up(t, setup{settings: "uplink_cap: 16Mbps", fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}]}, {id: p02, lines: [{id: l01, nodes: 1}]}]\n"})
 	r.publishSized("v2", goodModel, size)

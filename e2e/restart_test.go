@@ -40,6 +40,9 @@ func TestRestartingEveryNodeAtOnceStopsNoLine(t *testing.T) {
 }
 
 func TestStatusAndListsShowBuilds(t *testing.T) {
+	if inVirtualTime(t, TestStatusAndListsShowBuilds) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}]}]\n"})
 	var machines []api.Machine
 	must(t, json.Unmarshal([]byte(r.run("machine", "list", "-o", "json").stdout), &machines))

@@ -37,6 +37,9 @@ func (r *rig) awaitMetricsStatus(machine, token string, want int) {
 }
 
 func TestEveryRevocationReachesEveryMachineOfADivergedPlant(t *testing.T) {
+	if inVirtualTime(t, TestEveryRevocationReachesEveryMachineOfADivergedPlant) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node, stolen = "p01/l01/n1", "p01/l01/n2"
 	scraper, leaked := r.token("scraper", plan.Metrics, "--plant", "p01"), r.token("leaked", plan.JoinNode, "--plant", "p01")
@@ -69,6 +72,9 @@ func TestEveryRevocationReachesEveryMachineOfADivergedPlant(t *testing.T) {
 }
 
 func TestARevokedNodeCannotReturnAsItsOwnSpare(t *testing.T) {
+	if inVirtualTime(t, TestARevokedNodeCannotReturnAsItsOwnSpare) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	known := r.token("known", plan.JoinNode, "--plant", "p01")
@@ -82,6 +88,9 @@ func TestARevokedNodeCannotReturnAsItsOwnSpare(t *testing.T) {
 }
 
 func TestANodeThatMustStayOnAWithdrawnVersionFollowsLaterTokensAndSettings(t *testing.T) {
+	if inVirtualTime(t, TestANodeThatMustStayOnAWithdrawnVersionFollowsLaterTokensAndSettings) {
+		return
+	}
 	const lines = "lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}]}]}]\n"
 	const lone = "p01/l02/n1"
 	r := up(t, setup{fleet: "plants: [{id: p01, " + lines})
@@ -109,6 +118,9 @@ func TestANodeThatMustStayOnAWithdrawnVersionFollowsLaterTokensAndSettings(t *te
 }
 
 func TestASpareEndsAKeyThatOnlyHQKnew(t *testing.T) {
+	if inVirtualTime(t, TestASpareEndsAKeyThatOnlyHQKnew) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	old, token := r.identity(node), r.token("spares", plan.JoinNode, "--plant", "p01")
@@ -154,6 +166,9 @@ func TestASpareFallsWithItsTokenOrItsAgentEvenIfItsOrderIsLost(t *testing.T) {
 }
 
 func TestNewMachinesOfADivergedPlantTakeItsPlanAfterARotation(t *testing.T) {
+	if inVirtualTime(t, TestNewMachinesOfADivergedPlantTakeItsPlanAfterARotation) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	must(t, r.Snapshot(t.Context(), "hq"))

@@ -32,6 +32,9 @@ func (r *rig) operatorFile(name string, plant fleet.PlantID, token string) strin
 }
 
 func TestEachTokenIsRefusedWhatIsNotItsOwn(t *testing.T) {
+	if inVirtualTime(t, TestEachTokenIsRefusedWhatIsNotItsOwn) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	tokens := map[string]string{}
 	for _, role := range []plan.Role{plan.Viewer, plan.Operator, plan.Admin} {
@@ -117,6 +120,9 @@ func reaches(t *testing.T, config *tls.Config, addr, route string) int {
 }
 
 func TestEachCertificateIsRefusedWhatIsNotItsOwn(t *testing.T) {
+	if inVirtualTime(t, TestEachCertificateIsRefusedWhatIsNotItsOwn) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	const replica, agent, node = "hq/1", "p01/site/2", "p01/l01/n2"
 	callers := map[string]*tls.Config{"nobody": r.identity(node).AnonymousTLS()}

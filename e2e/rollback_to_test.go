@@ -14,6 +14,9 @@ import (
 )
 
 func TestRollbackToSaysWhatServesMeanwhile(t *testing.T) {
+	if inVirtualTime(t, TestRollbackToSaysWhatServesMeanwhile) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants, loadMS: 1000})
 	r.trial("v2")
 	r.promote("v2")
@@ -31,6 +34,9 @@ func TestRollbackToSaysWhatServesMeanwhile(t *testing.T) {
 }
 
 func TestRollbackNamesTheNodeThatItTakesToBeOff(t *testing.T) {
+	if inVirtualTime(t, TestRollbackNamesTheNodeThatItTakesToBeOff) {
+		return
+	}
 	const line = "plants: [{id: p01, lines: [{id: l01, nodes: [n1, n2, {id: n3, maintenance: %t}]}]}]\n"
 	r := up(t, setup{fleet: fmt.Sprintf(line, false)})
 	r.kill("p01/l01/n3")

@@ -94,6 +94,9 @@ func importFrames(t testing.TB, l *lab.Lab, kind byte, first, count int) []strin
 }
 
 func TestReferencesStopAModelThatIsBadOnOneLineBeforeItsFirstVerdict(t *testing.T) {
+	if inVirtualTime(t, TestReferencesStopAModelThatIsBadOnOneLineBeforeItsFirstVerdict) {
+		return
+	}
 	const fleetText = "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}\n" +
 		"  - {id: p02, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}, {id: l03, nodes: 2}]}\n"
 	r := upWithReferences(t, fleetText, "p01/l01", "p02/l03")
@@ -217,6 +220,9 @@ func TestADoubtOnReferencesKeepsAOneSlotLineOnItsVersionUntilAPersonDecides(t *t
 }
 
 func TestALineThatWasOffScoresThePromotedVersionBeforeItServesIt(t *testing.T) {
+	if inVirtualTime(t, TestALineThatWasOffScoresThePromotedVersionBeforeItServesIt) {
+		return
+	}
 	r := upWithReferences(t, "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\n", "p01/l02")
 	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(0.5)}))
 	r.allowStall("p01/l02")
@@ -233,6 +239,9 @@ func TestALineThatWasOffScoresThePromotedVersionBeforeItServesIt(t *testing.T) {
 }
 
 func TestALineOnNewDisksFallsBackPastAVersionThatItHadPassedOver(t *testing.T) {
+	if inVirtualTime(t, TestALineOnNewDisksFallsBackPastAVersionThatItHadPassedOver) {
+		return
+	}
 	r := upWithReferences(t, twoLines, "p01/l02")
 	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(0.0)}))
 	r.publish("v3", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(1.0)}))
@@ -257,6 +266,9 @@ func TestALineOnNewDisksFallsBackPastAVersionThatItHadPassedOver(t *testing.T) {
 }
 
 func TestASpareThatStartsAloneScoresWhatItsLineMissedAndMarksItsLastResort(t *testing.T) {
+	if inVirtualTime(t, TestASpareThatStartsAloneScoresWhatItsLineMissedAndMarksItsLastResort) {
+		return
+	}
 	r := upWithReferences(t, twoLines, "p01/l02")
 	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(0.0)}))
 	r.publish("v3", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(0.0)}))

@@ -7,6 +7,9 @@ import (
 )
 
 func TestSkippedLineGoesBackAndIsFreeForAHotfix(t *testing.T) {
+	if inVirtualTime(t, TestSkippedLineGoesBackAndIsFreeForAHotfix) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"})
 	r.publish("v2", goodModel)
 	r.publish("hotfix", goodModel)

@@ -45,6 +45,9 @@ func (r *rig) spareJoins(node, token string) {
 }
 
 func TestASpareJoinsACutOffPlantAndHQRatifiesIt(t *testing.T) {
+	if inVirtualTime(t, TestASpareJoinsACutOffPlantAndHQRatifiesIt) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	old, token := r.identity(node), r.token("spares", plan.JoinNode, "--plant", "p01")
@@ -80,6 +83,9 @@ func TestASpareJoinsACutOffPlantAndHQRatifiesIt(t *testing.T) {
 }
 
 func TestASpareTakesTheNameThatARestoredHQHasRevoked(t *testing.T) {
+	if inVirtualTime(t, TestASpareTakesTheNameThatARestoredHQHasRevoked) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	backup := filepath.Join(r.Dir(), "backup.tar")
@@ -113,6 +119,9 @@ func TestASpareTakesTheNameThatARestoredHQHasRevoked(t *testing.T) {
 }
 
 func TestHQRevokesASpareWhoseTokenItHadRevoked(t *testing.T) {
+	if inVirtualTime(t, TestHQRevokesASpareWhoseTokenItHadRevoked) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	token := r.token("leaked", plan.JoinNode, "--plant", "p01")
@@ -126,6 +135,9 @@ func TestHQRevokesASpareWhoseTokenItHadRevoked(t *testing.T) {
 }
 
 func TestASpareThatHQHasForgottenCanBeReplacedThroughHQ(t *testing.T) {
+	if inVirtualTime(t, TestASpareThatHQHasForgottenCanBeReplacedThroughHQ) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n2"
 	backup, token := filepath.Join(r.Dir(), "backup.tar"), r.token("spares", plan.JoinNode, "--plant", "p01")
@@ -145,6 +157,9 @@ func TestASpareThatHQHasForgottenCanBeReplacedThroughHQ(t *testing.T) {
 }
 
 func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
+	if inVirtualTime(t, TestAnAgentThatMissedASecondSpareDoesNotEndIt) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	token := r.token("spares", plan.JoinNode, "--plant", "p01")
@@ -177,6 +192,9 @@ func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
 }
 
 func TestSparesThatEachAgentAdmitsAloneBothStandUntilAPersonEndsOne(t *testing.T) {
+	if inVirtualTime(t, TestSparesThatEachAgentAdmitsAloneBothStandUntilAPersonEndsOne) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	old, token := r.identity(node), r.token("spares", plan.JoinNode, "--plant", "p01")
@@ -238,6 +256,9 @@ func TestASpareThatAgentsOfTheLastReleaseAdmitEndsTheOldKeyAndOutlivesTheirUpgra
 }
 
 func TestASpareOutlivesTheOnlyAgentThatKnewItsOrder(t *testing.T) {
+	if inVirtualTime(t, TestASpareOutlivesTheOnlyAgentThatKnewItsOrder) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	token := r.token("spares", plan.JoinNode, "--plant", "p01")

@@ -24,6 +24,9 @@ func TestAMachineRefusesANewerFileInItsIdentityFolder(t *testing.T) {
 }
 
 func TestAMachineObeysNoUnsignedOrderOnItsDisk(t *testing.T) {
+	if inVirtualTime(t, TestAMachineObeysNoUnsignedOrderOnItsDisk) {
+		return
+	}
 	const node = "p01/l01/n1"
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")

@@ -55,6 +55,9 @@ func TestModelThatKillsItsNodeDoesNotLoop(t *testing.T) {
 }
 
 func TestModelThatLoadsNowhereIsCancelledAndNotWithdrawn(t *testing.T) {
+	if inVirtualTime(t, TestModelThatLoadsNowhereIsCancelledAndNotWithdrawn) {
+		return
+	}
 	r := up(t, setup{fleet: mixedLine})
 	r.limitOutages("p01/l01", 1)
 	r.publish("v2", except(goodModel, runtime.Override{Scope: "*", LoadFails: new(true)}))
@@ -65,6 +68,9 @@ func TestModelThatLoadsNowhereIsCancelledAndNotWithdrawn(t *testing.T) {
 }
 
 func TestHQShowsWhatANodeFellBackTo(t *testing.T) {
+	if inVirtualTime(t, TestHQShowsWhatANodeFellBackTo) {
+		return
+	}
 	const victim = "p01/l01/n1"
 	r := up(t, setup{fleet: onePlant})
 	r.publish("v2", except(goodModel, runtime.Override{Scope: victim, JudgeCrashes: new(true)}))
@@ -127,6 +133,9 @@ func TestALineThatWaitsBehindADeadNodeKeepsServingAndCallsAPerson(t *testing.T) 
 }
 
 func TestRollbackPreemptsALoadThatHangs(t *testing.T) {
+	if inVirtualTime(t, TestRollbackPreemptsALoadThatHangs) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}, {id: l02, nodes: 1}]}]\n"})
 	r.publish("v2", loading(goodModel, forever))
 	r.start("v2", atOnce+oneSlotGate)
@@ -159,6 +168,9 @@ func TestNodeChecksThePlanAgainWhenItsTurnComes(t *testing.T) {
 }
 
 func TestSwapsGoOnWhenANodeAndThenItsAgentDieMidSwap(t *testing.T) {
+	if inVirtualTime(t, TestSwapsGoOnWhenANodeAndThenItsAgentDieMidSwap) {
+		return
+	}
 	r := up(t, setup{fleet: oneSlotLine})
 	r.limitOutages("p01/l01", 1)
 	r.publish("v2", loading(goodModel, 2500))
@@ -210,6 +222,9 @@ func TestNoVerdictFailsWhileALargeModelLoads(t *testing.T) {
 }
 
 func TestRollbackThatNeedsALoadKeepsJudgingAndMarksItsVerdicts(t *testing.T) {
+	if inVirtualTime(t, TestRollbackThatNeedsALoadKeepsJudgingAndMarksItsVerdicts) {
+		return
+	}
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}]}]\n", loadMS: 1500})
 	r.limitOutages("p01/l01", 0)
 	r.trial("v2")
@@ -228,6 +243,9 @@ func TestRollbackThatNeedsALoadKeepsJudgingAndMarksItsVerdicts(t *testing.T) {
 }
 
 func TestStrandedCandidateGivesWayToTheVersionThatAnOperatorNames(t *testing.T) {
+	if inVirtualTime(t, TestStrandedCandidateGivesWayToTheVersionThatAnOperatorNames) {
+		return
+	}
 	r := up(t, setup{fleet: onePlant})
 	r.publish("v2", goodModel)
 	r.publish("v3", loading(goodModel, 500))

@@ -8,6 +8,9 @@ import (
 )
 
 func TestAModelForOneProductLeavesTheOtherLinesAlone(t *testing.T) {
+	if inVirtualTime(t, TestAModelForOneProductLeavesTheOtherLinesAlone) {
+		return
+	}
 	r := up(t, setup{fleet: `plants:
   - {id: p01, tags: {product: shaft}, lines: [{id: l01, nodes: 3}, {id: l02, nodes: 2, tags: {product: knuckle}}]}
 `})

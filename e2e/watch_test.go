@@ -116,6 +116,9 @@ func (r *rig) awaitUnwatched(scope fleet.Scope, words string) {
 
 // A plant needs about 17 lost defects for proof, and the fleet 12. Each plant here finds twelve and reports ten, and no leader hears both plants.
 func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
+	if inVirtualTime(t, TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts) {
+		return
+	}
 	const plants = "plants:\n  - {id: p01, classes: [crack], lines: [{id: l01, nodes: 2}]}\n  - {id: p02, classes: [crack], lines: [{id: l01, nodes: 2}]}\n"
 	r := up(t, setup{fleet: plants, traffic: func(o *traffic.Options) {
 		noLabels(o)
@@ -205,6 +208,9 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 
 // The version is blind on one line and better on the others, so nothing proves a loss without second looks.
 func TestACutOffPlantHoldsABlindLineThroughRestartsUntilAPersonLifts(t *testing.T) {
+	if inVirtualTime(t, TestACutOffPlantHoldsABlindLineThroughRestartsUntilAPersonLifts) {
+		return
+	}
 	r := up(t, setup{
 		fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 1}, {id: l03, nodes: 1}]}\n",
 		first: &runtime.Sim{Recall: 0.5}, traffic: func(o *traffic.Options) { noLabels(o); o.DefectRate = 0.1 },

@@ -11,6 +11,9 @@ import (
 )
 
 func TestDefaultWavesShadowEveryLineAndKeepItsFallbackLoaded(t *testing.T) {
+	if inVirtualTime(t, TestDefaultWavesShadowEveryLineAndKeepItsFallbackLoaded) {
+		return
+	}
 	r := up(t, setup{fleet: twoPlants})
 	r.publish("v2", goodModel)
 	r.publish("v3", goodModel)

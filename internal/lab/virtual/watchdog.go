@@ -34,7 +34,7 @@ func (w *watchdog) watch() {
 	parent := os.Getppid()
 	var seconds int64
 	var frozen int
-	var workAtLastSecond time.Duration
+	var workAtProgress time.Duration
 	for range time.Tick(time.Second) {
 		work := cpuTime()
 		switch now := w.seconds.Load(); {
@@ -43,8 +43,8 @@ func (w *watchdog) watch() {
 		case work > workLimit:
 			fail(fmt.Sprintf("The test has not ended after %d s of virtual time. It waits here:", now), "testing.testingSynctestTest")
 		case now != seconds:
-			seconds, workAtLastSecond, frozen = now, work, 0
-		case work-workAtLastSecond > spinLimit:
+			seconds, workAtProgress, frozen = now, work, 0
+		case work-workAtProgress > spinLimit:
 			fail("Virtual time stands still, because something runs without a pause:", busy.String())
 		case busy.MatchString(otherStacks()):
 			frozen = 0
