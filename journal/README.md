@@ -59,6 +59,9 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## The gate
 
+- [Marking until a line has ruled out a loss](marks-until-a-loss-is-ruled-out.md)
+- [A camera's fault is not the version's](a-cameras-fault.md)
+- [Counts that were not the ones that decided](counts-that-decided.md)
 - [The gate's figures, case by case](gate-figures-by-case.md)
 - [An alarm holds files](holding-files.md)
 - [Waiting on weak hints, and allowing for a lean that labels show](weak-hints-and-shown-leans.md)

@@ -17,6 +17,6 @@
 
 So the rule works, and hardly delays the promotion, since such lines follow late. Only the last form could meet the target of 1%, and under it a line without defects never gets a version.
 
-**Fix.** None yet. The attempt was not adopted. It was not tried with a plain lab, leaning inspectors or small labs, where a wait like this [has kept sound versions out](../mending-the-gates-rules.md#two-rows-that-stayed-worse). It also multiplies by seven the labels that the manual, the estimates and the demo ask of every line.
+**Fix.** The line still gets the version, and [marks its lost defects](../marks-until-a-loss-is-ruled-out.md) until it has ruled out the loss. The attempt above was not adopted. It was not tried with a plain lab, leaning inspectors or small labs, where a wait like this [has kept sound versions out](../mending-the-gates-rules.md#two-rows-that-stayed-worse). It also multiplies by seven the labels that the manual, the estimates and the demo ask of every line.
 
-**Test.** `TestAVersionThatLosesEightPointsOnOneLineIsNotPromotedThere`, which is marked as expected to fail.
+**Test.** `TestALineThatLosesEightPointsNeverCapsItsMarks`, on the input of the test that expected no promotion.

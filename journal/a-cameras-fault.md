@@ -1,0 +1,41 @@
+# A camera's fault is not the version's
+
+## The problem
+
+A model that tested large labs found two things, each on real processes.
+
+- During a rollout with `min_recall`, one line's frames went black. The nodes marked those parts, inspectors labelled them, and the floor took the defects for the candidate's misses. A sound version was withdrawn in the whole fleet, twice.
+- A camera that faded before its line's 200th part was learned as usual. A later fade raised an alarm, but its parts still passed unmarked.
+
+## The floor
+
+| Option | Result |
+|---|---|
+| Count only the defects that the baseline caught | A version at 0.86, beside a baseline at 0.93, loses only 7%, and would never be withdrawn by a floor of 0.9 |
+| Also ask for proof of any loss, as the limit on false rejects does | With many labels a loss of 0.3% is proven, and a blind camera would then withdraw the version again |
+| **Withdraw only while the baseline seems to keep the floor, or on the lost defects alone** | Built. The baseline's misses come from the same parts, or from the kept half of a split line |
+| **Parts from a failed camera are no evidence** | Built too, with the record's `Untrusted` flag |
+
+The second rule is needed because the first sees nothing on one-slot nodes, and because the floor is not the only way. A baseline that happens to reject every black frame "catches" all their defects, so the plain comparison proves a loss.
+
+We first kept the parts under an alarm as evidence where both versions had scored them, since a brittle model shows itself just then. But the same baseline may reject every faded frame, and a withdrawal is for ever. All passes are marked during the alarm, so waiting loses no defect.
+Doubtful frames still count if both versions got them. Most are sound, and a candidate's own `model.json` can make all of them doubtful.
+
+**What is left.** Frames from the 20 s before an alarm count. On a line with neither second opinions nor a kept half, a fault that the watch misses can still withdraw a version, since no fact there tells the two apart.
+
+## The first lesson
+
+| Option | Result |
+|---|---|
+| Look for a step within the first 200 frames | Not built. Counts come in batches of up to 120 frames with no order. With an order, a darker camera that joins later, or sends to another node, looks just like a step |
+| **Look whether some of the lesson has stopped coming** | Built. What no longer comes must have been first, so it needs no order and no change to the nodes |
+
+The band reviews its first lesson once, against the next 200 values. If a tenth of the lesson lies far above them all, it keeps only that part.
+The first attempt missed a fade after 180 parts at 40 a second: the lesson ended with one node's counts, and the next node's sound frames made the earlier ones seem to go on. The review now skips one round of counts.
+Of 27 cases (three faults, three paces, and after 30, 100 or 180 parts), none raised the alarm before, and all do now.
+
+It cannot see one of several like cameras fade, which looks the same as a further camera. A line that changes to a darker product within its first 200 parts now raises the alarm that it would have raised later.
+
+## What it costs
+
+Every pass is marked during an alarm on frames, also for the half minute or more after a repair, and after a change of product until somebody accepts it. A rollout gets no evidence from that line meanwhile, and its reason says so.
