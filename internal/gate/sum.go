@@ -193,6 +193,14 @@ type measure struct {
 	allowance func(l levelled, c claim, margin float64) float64
 }
 
+// ofGood returns what a good part of a kind adds, if the measure goes by that kind's labels.
+func (m *measure) ofGood(k kind) score {
+	if i := slices.IndexFunc(m.labelled, func(s scoring) bool { return s.kind == k }); i >= 0 {
+		return m.labelled[i].good
+	}
+	return nothing
+}
+
 // levelled is some sums after each has been brought to one rate of labelling. All have second looks, or none has.
 type levelled struct {
 	defects, goods [kinds]float64
@@ -249,13 +257,11 @@ func (m *measure) level(sums []sum, rank int, c claim, margin float64) balance {
 		group.audits += s.cells[neither].labelled
 		group.flagged += s.cells[neither].defective
 		b.even += rate * s.quiet
+		b.count(m.ofGood(lost), rate*s.overCap)
 		for _, k := range m.even {
 			b.even += rate * s.cells[k].parts
 		}
 		for _, scored := range m.labelled {
-			if scored.kind == lost {
-				b.count(scored.good, rate*s.overCap)
-			}
 			all := &s.cells[scored.kind]
 			if all.empty() {
 				continue

@@ -7,6 +7,7 @@ import (
 
 func TestSamplerKeepsToItsCapAndMarksTheHighestScoresFirst(t *testing.T) {
 	const parts, limit = 1_000_000, 0.005
+	one := map[bool]float64{true: 1}
 	for _, rate := range []float64{0.001, 0.01, 0.3, 0.95} {
 		var s Sampler
 		random := rand.New(rand.NewPCG(1, 2))
@@ -14,24 +15,14 @@ func TestSamplerKeepsToItsCapAndMarksTheHighestScoresFirst(t *testing.T) {
 		for i := range parts {
 			disagrees, score := random.Float64() < rate, random.Float32()
 			mark := s.Part(limit, disagrees, score, random.Float64())
-			if disagrees {
-				disagreements++
-			}
-			if mark {
-				marks++
-			}
+			high := disagrees && float64(1-score)*rate < limit/2 // these would fill half of the cap
+			disagreements += one[disagrees]
+			marks += one[mark]
+			highest += one[high]
+			highestMarked += one[high && mark]
+			alerts += one[s.Sampling()]
 			if marks > limit*float64(i+1)+burst {
 				t.Fatalf("at a rate of %v, %v of the first %d parts were marked", rate, marks, i+1)
-			}
-			// These would fill half of the cap.
-			if disagrees && float64(1-score)*rate < limit/2 {
-				highest++
-				if mark {
-					highestMarked++
-				}
-			}
-			if s.Sampling() {
-				alerts++
 			}
 		}
 		if marks < 0.95*min(disagreements, limit*parts) {
