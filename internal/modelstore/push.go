@@ -97,7 +97,6 @@ func (s *Store) Accept(ctx context.Context, model plan.Model, parcel rpc.Parcel)
 }
 
 func (d *download) accept(ctx context.Context, parcel rpc.Parcel) (rpc.Lack, error) {
-	first := d.e.manifest() == nil
 	if _, err := d.e.readManifest(d.model); err != nil {
 		if parcel.Manifest == nil {
 			return rpc.Lack{Manifest: true}, nil
@@ -120,11 +119,8 @@ func (d *download) accept(ctx context.Context, parcel rpc.Parcel) (rpc.Lack, err
 		return rpc.Lack{}, err
 	}
 	d.w = newWriter(d.e.dir, d.s.disk)
-	var err error
-	if first {
-		err = d.copyLoans(ctx, d.borrow())
-	}
-	err = cmp.Or(err, d.keepParcel(parcel))
+	// Senders of similar models bring chunks for each other, so it looks for those each time.
+	err := cmp.Or(d.keepParcel(parcel), d.copyLoans(ctx, d.borrow()))
 	if syncErr := d.w.close(); syncErr != nil {
 		return rpc.Lack{}, d.distrust(syncErr)
 	}

@@ -73,3 +73,26 @@ func TestAStoreAcceptsNoWrongParcel(t *testing.T) {
 		}
 	}
 }
+
+func TestSendersOfSimilarModelsShareTheWork(t *testing.T) {
+	sender, first, contents := storeWith(t, 8<<20)
+	second, err := sender.Put(t.Context(), "file", append(contents, "and more"...))
+	must(t, err)
+	receiver, err := Open(t.TempDir())
+	must(t, err)
+	next, sent := map[plan.Model]rpc.Parcel{first: {}, second: {}}, 0
+	for !receiver.Has(first.Digest) || !receiver.Has(second.Digest) {
+		for model, parcel := range next {
+			for _, data := range parcel.Chunks {
+				sent += len(data)
+			}
+			lack, _, err := receiver.Accept(t.Context(), model, parcel)
+			must(t, err)
+			next[model], err = sender.parcel(model, lack)
+			must(t, err)
+		}
+	}
+	if sent >= 2*len(contents) {
+		t.Errorf("%d bytes were sent for two models of %d", sent, len(contents))
+	}
+}

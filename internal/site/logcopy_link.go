@@ -131,10 +131,9 @@ func (s *site) showCopy(ctx context.Context) {
 // sendCopy sends what HQ lacks of the snapshot, and then the pieces. It calls moved whenever HQ has taken some chunks.
 func (s *site) sendCopy(ctx context.Context, c *rpc.Copy, replica string, moved func()) error {
 	if c.HasSnapshot() {
-		bulk := rpc.Compressing(s.bulkLink) // no report queues behind these
 		err := s.logCopy.store.Push(c.Snapshot, func(p rpc.Parcel) (rpc.Lack, error) {
 			part := rpc.SnapshotParcel{At: c.At, Snapshot: c.Snapshot, Seal: c.Pieces[0], Parcel: p}
-			lack, err := callForCopy[rpc.Lack](ctx, bulk, replica, rpc.PathShowSnapshot, part)
+			lack, err := callForCopy[rpc.Lack](ctx, s.bulkLink, replica, rpc.PathShowSnapshot, part) // no report queues behind it
 			if err == nil && len(p.Chunks) > 0 {
 				moved()
 			}
