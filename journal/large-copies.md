@@ -43,7 +43,15 @@ A download that was given up now lends its chunks to the next, as a whole model 
 
 ## Results
 
-RESULTS
+Single runs of one plant, on four shared cores and a link of 100 Mbps.
+
+| State | Result |
+|---|---|
+| 4,302 versions | HQ opened by itself 16 s after it had lost its disks, and knew them all. The plant sent 94 MB |
+| 6,501 versions, 93 MB sealed | The idle link carried 3 kB in 10 s. A wiped follower was back in 5 s. After a loss of all disks, and a cut of 5 s in the upload, HQ opened in 40 s. A backup, a restore and `--from-plant` kept every version |
+
+In that second run the two agents had different snapshots, and each sent all of its own: 257 MB with base64. HQ had looked for shared chunks only at the first parcel, and now does at each. Gzip did not win the base64 back, and is gone.
+While it took 40 such versions a second, the leader had 1.1 GB of snapshots for its agents.
 
 ## A wrong turn
 
@@ -51,7 +59,7 @@ The pieces of a stored copy first had a file of their own, so that an agent whic
 
 ## Costs and limits
 
-- A replica keeps the snapshots that agents are fetching for up to a minute, and those that plants have shown it for up to two hours. An agent needs room for three.
+- A replica keeps the snapshots that agents are fetching for up to a minute, and those that plants have shown it for up to two hours, each at its full size. If that fills its disk, HQ stays closed and says so. An agent needs room for three.
 - Each agent still fetches for itself. Under a cap, snapshots get only what models leave.
 - An agent of release 5 gets no new snapshot above 47 MiB. HQ refuses it with a reason, and status warns of `copy_lags`.
 - A restore that is given while HQ installs a copy competes with that. One of the two fails with a reason, and can be repeated.

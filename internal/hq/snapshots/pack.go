@@ -22,10 +22,11 @@ import (
 const (
 	leastStretch, mostStretch = 256 << 10, 2 << 20
 	stretchBits               = 18
-	// stretchPolynomial is irreducible, as a Rabin fingerprint needs.
-	stretchPolynomial chunker.Pol = 0x3DA3358B4DC173
-	lengthSize                    = 4
+	lengthSize                = 4
 )
+
+// stretchPolynomial is irreducible, as a Rabin fingerprint needs.
+const stretchPolynomial chunker.Pol = 0x3DA3358B4DC173
 
 // ErrNotOurs means that no replica of this cluster has made the snapshot.
 var ErrNotOurs = errors.New("the snapshot is damaged, or is another cluster's")
