@@ -6,6 +6,9 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 ## HQ
 
 - [HQ catches up from its plants, and never merges](catching-up.md)
+- [Copies of HQ's log travel in chunks](large-copies.md)
+- [HQ counts its replicas by their certificates](counting-replicas.md)
+- [An ended release's totals wait for HQ's receipt](final-totals.md)
 - [Raft, and a boot rule for disks that go back in time](raft-and-boot-rule.md)
 - [HQ's log holds decided results](decided-results.md)
 - [The election timeout is 300 ms, and followers campaign in turn](election-timeout.md)
@@ -162,6 +165,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [A plant counts its machines by their certificates](who-has-answered.md)
 - [Limits of HQ that no fix can end](limits-of-access.md)
 - [What revoked access has made](what-revoked-access-made.md)
+- [After a lost revocation, HQ spares nobody whom it cannot tell from a thief](no-one-is-spared.md)
 - [A machine is its key](enrolment.md)
 - [Two machines under one name](cloned-machines.md)
 - [A spare node without HQ](spares.md)
