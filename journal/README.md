@@ -219,6 +219,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Leads on the clients and connectors](leads-on-the-connectors.md)
 - [Tests on starved cores](tests-on-starved-cores.md)
 - [CI runs its stages side by side](stages-side-by-side.md)
+- [The real fleet runs in virtual time](the-fleet-in-virtual-time.md)
 - [Simulating the rules in virtual time](simulation.md)
 - [Chaos on real processes](chaos.md)
 - [The lab's network and processes](lab-network.md)

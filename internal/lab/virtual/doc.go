@@ -12,6 +12,7 @@
 //
 // Cuts, splits, taps, slow links, kills, and wiped, old or damaged disks work as in any lab. These need real processes:
 // pauses, wrong wall clocks, sick or read-only disks, runners and all other programs, and a process's own metrics.
+// A machine's log lacks the lines that its timers write, and computing takes no time.
 // The test cannot call t.Run or t.Parallel, and must dial and listen through package wire or http.DefaultClient.
 //
 // Time cannot pass while a goroutine waits for a sync.Mutex. If its holder waits for an answer or a timer, the test fails

@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -21,8 +20,6 @@ import (
 const (
 	// childVariable is set in a process that runs one test in virtual time.
 	childVariable = "KESTREL_VIRTUAL_TEST"
-	// lowestPriority makes these tests, which have no real deadline, yield to those that have.
-	lowestPriority = 19
 	// memoryDisk spares the real disk the syncs of hours, if it has room for all the tests that run at once.
 	memoryDisk, memoryDiskRoom = "/dev/shm", 8 << 30
 )
@@ -74,17 +71,14 @@ func runChild(name string) (string, error) {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	var output bytes.Buffer
-	cmd := exec.Command(binary, "-test.v", "-test.run=^"+name+"$")
+	// It has no real deadline, so it yields to the labs that have.
+	cmd := exec.Command("nice", "-n", "5", binary, "-test.v", "-test.run=^"+name+"$")
 	// Without a PATH, nodes find no runner to start. More threads would only spin, since little happens at one instant.
 	cmd.Env = append(os.Environ(), childVariable+"=1", model.LabVariable+"=1", "TMPDIR="+dir, "PATH=", "GOMAXPROCS=1", "GOGC=400", "GODEBUG=tracebacklabels=1")
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &output, &output, &syscall.SysProcAttr{Setpgid: true}
-	if err := cmd.Start(); err != nil {
-		return "", err
-	}
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, lowestPriority) // it may have ended
-	err := cmd.Wait()
-	return output.String(), err
+	// A machine in virtual time has the pid 0, and a signal to that goes to the sender's whole group.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	output, err := cmd.CombinedOutput()
+	return string(output), err
 }
 
 func inBubble(t *testing.T, test func(*testing.T)) {

@@ -14,8 +14,8 @@ import (
 const (
 	// frozenLooks is how many looks in a row must find nothing that can run.
 	frozenLooks = 3
-	// spinLimit bounds the processor time for one virtual second, and workLimit that for a whole test. The heaviest tests
-	// use a fifth of each under the race detector. No limit is on real time, of which a busy machine may take any amount.
+	// spinLimit bounds the processor time for one virtual second, and workLimit that for a whole test. Both are several
+	// times what any test needs. No limit is on real time, of which a busy machine may take any amount.
 	spinLimit = 2 * time.Minute
 	workLimit = 20 * time.Minute
 )
