@@ -64,3 +64,9 @@ The pieces of a stored copy first had a file of their own, so that an agent whic
 - An agent of release 5 gets no new snapshot above 47 MiB. HQ refuses it with a reason, and status warns of `copy_lags`.
 - A restore that is given while HQ installs a copy competes with that. One of the two fails with a reason, and can be repeated.
 - Replicas still send each other the whole state in one piece, and hold it in memory. Their limit and the backup's were 1 GiB, and are now that of the log's file, 2 GiB. Nothing near it was tried.
+
+## What is still too large
+
+When HQ gives up one of two histories, it keeps that one's changes as notes, in one entry. 100,000 of them took 38 MB, and an entry may have 32 MiB. Catching up never does this, since it gives nothing up.
+
+No fix was built. An open HQ could commit the notes in batches, but a closed one may log nothing before the change that opens it. Compressing the entry would only move the limit. The cause goes once the history lies outside the state, so that a change can name it.
