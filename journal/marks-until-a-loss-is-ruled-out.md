@@ -60,4 +60,4 @@ This understates a loss by the defects among the unmarked parts. No pass or lift
 A line without labels marks all that its baseline rejects, for as long as the version serves. So does a line with hardly any defects. No setting caps that.
 Parts without a timely second opinion stay unmarked. Marking them would send up to fifteen parts in sixteen of an overloaded node to the inspectors, and all parts of a one-slot node.
 
-Seven cases of the benchmark, with 4 to 20 runs each on seed 6171, had no wrong decision before or after. Six gave the very same figures. The benchmark has no scores and no cap, so only the test above covers the bias.
+Seven cases of the benchmark, with 4 to 20 runs each on seed 6171, had no wrong decision before or after. Six gave the very same figures. The seventh, with one slot and `min_recall`, shipped in 5,175 minutes instead of 4,615 once [labelled defects counted in full](counts-that-decided.md). On 30 further runs it took 4,575 either way. The benchmark has no scores and no cap, so only the test above covers the bias.
