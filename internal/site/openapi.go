@@ -51,10 +51,7 @@ func documentedCalls() []documented {
 	}
 	return []documented{
 		{id: "get-status", route: "GET " + api.PathPlantStatus, roles: viewers, out: api.SiteStatus{}, summary: "Show the plant as this agent sees it"},
-		{
-			id: "send-labels", route: "POST " + part.PathLabels, roles: inspectors, in: part.Batch{}, out: part.Saved{}, summary: "Send what inspectors found",
-			params: []*huma.Param{param(part.ParamIgnore, huma.TypeString, "The sender's own fields, with commas between them. Any other unknown field is refused")},
-		},
+		{id: "send-labels", route: "POST " + part.PathLabels, roles: inspectors, in: part.Batch{}, out: part.Saved{}, summary: "Send what inspectors found"},
 		{
 			id: "get-labels", route: "GET " + part.PathLabels, roles: viewers, out: part.Labels{},
 			summary: "List the labels for a part's id", params: []*huma.Param{

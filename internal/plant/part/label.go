@@ -10,9 +10,6 @@ import (
 // PathLabels is where a site agent takes a posted Batch with a bearer token and gives Saved.
 const PathLabels = "/v1/labels"
 
-// ParamIgnore lists, with commas between them, the fields of a Batch and its labels that are the sender's own.
-const ParamIgnore = "ignore"
-
 // MaxBatch is the most labels in one request, and MaxBatchBytes the most bytes.
 const (
 	MaxBatch      = 100_000
@@ -114,6 +111,8 @@ type Saved struct {
 	// UnattributedLabels has the places of the defects that name no model, and count for none because several have
 	// judged the part, or will count for none if a second one still does.
 	UnattributedLabels []int `json:"unattributed_labels,omitempty"`
+	// IgnoredFields names some or all of the fields that were sent and not read.
+	IgnoredFields []string `json:"ignored_fields,omitempty"`
 	// Refused is only for a Partial batch.
 	Refused []Refusal `json:"refused,omitempty"`
 }

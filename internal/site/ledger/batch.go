@@ -61,16 +61,22 @@ func (l *Ledger) readBatch(w http.ResponseWriter, r *http.Request) (_ []byte, do
 type parsedBatch struct {
 	part.Batch
 	// places has each one's place in the request, counted from 1, and faults the other labels.
-	places []int
-	faults []part.Refusal
+	places  []int
+	faults  []part.Refusal
+	ignored ignoredFields
 }
 
 // parseBatch refuses the whole batch for one label's fault, unless it is partial.
-func parseBatch(body []byte, p *plan.Plan, ignored ignoredFields) (parsedBatch, error) {
+func parseBatch(body []byte, p *plan.Plan) (parsedBatch, error) {
 	var batch struct {
 		Labels  labelList `json:"labels"`
 		Partial bool      `json:"partial"`
 		Key     string    `json:"key"`
+		// Other fields are ignored, but these would then leave every label a first one.
+		Correction          any `json:"correction"`
+		SecondLook          any `json:"second_look"`
+		SecondLookInOneWord any `json:"secondLook"`
+		SecondLookAsAFlag   any `json:"second-look"`
 	}
 	body = bytes.TrimPrefix(body, []byte("\ufeff")) // .NET sends a byte-order mark
 	err := json.Unmarshal(body, &batch)
@@ -81,12 +87,14 @@ func parseBatch(body []byte, p *plan.Plan, ignored ignoredFields) (parsedBatch, 
 		const form = `{"labels": [{"part": "A-1041", "line": "l01", "defective": true}]}`
 		return parsedBatch{}, rpc.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
 	}
-	if err := ignored.check(body, batchFields); err != nil {
-		return parsedBatch{}, rpc.Errorf(http.StatusBadRequest, `beside "labels", %v%s`, err, part.NothingSaved)
+	if slices.ContainsFunc([]any{batch.Correction, batch.SecondLook, batch.SecondLookInOneWord, batch.SecondLookAsAFlag}, saysYes) {
+		return parsedBatch{}, rpc.Errorf(http.StatusBadRequest, `"correction" and "second_look" belong in each label%s`, part.NothingSaved)
 	}
 	parsed := parsedBatch{Batch: part.Batch{Partial: batch.Partial, Key: batch.Key}}
+	parsed.ignored.add(body, batchFields)
 	for i, raw := range batch.Labels {
-		label, err := parseLabel(raw, p, ignored)
+		parsed.ignored.add(raw, labelFields)
+		label, err := parseLabel(raw, p)
 		switch {
 		case err == nil:
 			parsed.Labels, parsed.places = append(parsed.Labels, label), append(parsed.places, i+1)
@@ -109,7 +117,7 @@ func (b parsedBatch) answer(saved part.Saved) part.Saved {
 	for i, refusal := range saved.Refused {
 		saved.Refused[i].Label = b.places[refusal.Label-1]
 	}
-	saved.Refused = append(saved.Refused, b.faults...)
+	saved.Refused, saved.IgnoredFields = append(saved.Refused, b.faults...), slices.Sorted(slices.Values(b.ignored))
 	slices.SortFunc(saved.Refused, func(a, b part.Refusal) int { return a.Label - b.Label })
 	return saved
 }
@@ -141,10 +149,7 @@ func (list *labelList) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*[]json.RawMessage)(list))
 }
 
-func parseLabel(raw []byte, p *plan.Plan, ignored ignoredFields) (part.Label, error) {
-	if err := ignored.check(raw, labelFields); err != nil {
-		return part.Label{}, err
-	}
+func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	var in struct {
 		part.Label
 		Defective *bool `json:"defective"` // left out, it must not pass for a good part
@@ -155,6 +160,11 @@ func parseLabel(raw []byte, p *plan.Plan, ignored ignoredFields) (part.Label, er
 		Challenge any             `json:"challenge"`
 		Disputed  any             `json:"disputed"`
 		By        any             `json:"by"`
+		// Other fields are ignored, but these would then change what the label means.
+		SecondLookInOneWord any `json:"secondLook"`
+		SecondLookAsAFlag   any `json:"second-look"`
+		JudgedAt            any `json:"judged_at"`
+		JudgedAtInOneWord   any `json:"judgedAt"`
 	}
 	if err := json.Unmarshal(raw, &in); err != nil {
 		return part.Label{}, plainly(err)
@@ -167,6 +177,9 @@ func parseLabel(raw []byte, p *plan.Plan, ignored ignoredFields) (part.Label, er
 	}
 	if strings.ContainsRune(label.Part+label.Class, utf8.RuneError) { // which is what JSON makes of such a byte
 		return part.Label{}, errors.New("the part id or the class is not UTF-8 text")
+	}
+	if in.SecondLookInOneWord != nil || saysYes(in.SecondLookAsAFlag) || in.JudgedAt != nil || in.JudgedAtInOneWord != nil {
+		return part.Label{}, errors.New(`the fields are called "second_look" and "judged"`)
 	}
 	if in.Defective == nil {
 		return part.Label{}, errors.New(`"defective" is missing`)

@@ -35,7 +35,7 @@ func TestNoSingleLabelsFaultRefusesAPartialBatch(t *testing.T) {
 	faulty := []string{
 		`{"part":"A","line":"retired","defective":true}`, `{"part":"A","line":"l01"}`, `{"part":7,"line":"l01","defective":true}`, `null`, `[]`,
 		`{"part":"A","line":"l01","defective":true,"judged":"noon"}`, `{"part":"A","line":"l01","defective":true,"plant":"p02"}`,
-		`{"part":"A","line":"l01","defective":false,"class":"pit"}`, `{"part":"A","line":"l01","defective":true,"note":""}`,
+		`{"part":"A","line":"l01","defective":false,"class":"pit"}`, `{"part":"A","line":"l01","defective":true,"secondLook":true}`,
 	}
 	defect := func(id string) string { return fmt.Sprintf(`{"part":%q,"line":"l01","defective":true}`, id) }
 	untimely := fmt.Sprintf(`{"part":%q,"line":"l01","defective":true,"judged":"2001-01-01T00:00:00Z"}`, id(3))
@@ -60,22 +60,21 @@ func TestNoSingleLabelsFaultRefusesAPartialBatch(t *testing.T) {
 	}
 }
 
-func TestAFieldThatKestrelDoesNotKnowIsLeftOutOnlyOnceItsSenderSaysSo(t *testing.T) {
+// A program that has sent them for years would lose every label from the upgrade on, and a partial batch would still get 200.
+func TestASendersOwnFieldsCostItNoLabel(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a := p.agents[0]
 	p.judge(0, 10)
 	p.settle(a)
-	body := fmt.Sprintf(`{"lot":7,"labels":[{"part":%q,"line":"l01","defective":false,"Kontrola":"wadliwy","shift no":1}]}`, id(0))
-	for _, query := range [][2]string{{"", "?ignore=lot;"}, {"?ignore=lot", "?ignore=lot,Kontrola,shift+no;"}} {
-		if status, answer := p.postText(a, part.PathLabels+query[0], body); status != http.StatusBadRequest || !strings.Contains(answer, query[1]) {
-			t.Errorf("with %q: got %d, %s", query[0], status, answer)
+	for n, partial := range []bool{false, true} {
+		body := fmt.Sprintf(`{"partial":%t,"lot":7,"labels":[{"part":%q,"line":"l01","Defective":true,"shift no":1,"note":null}]}`, partial, id(n))
+		status, answer := p.postText(a, part.PathLabels, body)
+		if status != http.StatusOK || !strings.Contains(answer, `"ignored_fields":["lot","note","shift no"]`) {
+			t.Errorf("with partial %t: got %d, %s", partial, status, answer)
 		}
-	}
-	if labels := must(a.ledger.LabelsOf(p.Context(), id(0))).Labels; len(labels) > 0 {
-		t.Errorf("it has saved %+v", labels)
-	}
-	if status, answer := p.postText(a, part.PathLabels+"?ignore=lot,Kontrola,shift+no", body); status != http.StatusOK {
-		t.Errorf("got %d, %s", status, answer)
+		if labels := must(a.ledger.LabelsOf(p.Context(), id(n))).Labels; len(labels) != 1 {
+			t.Errorf("with partial %t, it has saved %+v", partial, labels)
+		}
 	}
 }

@@ -260,7 +260,7 @@ func FuzzParseLabels(f *testing.F) {
 	p := &plan.Plan{Plant: "p01", Lines: make([]plan.Line, 1)}
 	p.Lines[0].ID = "p01/l01"
 	f.Fuzz(func(t *testing.T, body []byte) {
-		batch, _ := parseBatch(body, p, nil)
+		batch, _ := parseBatch(body, p)
 		for _, l := range batch.Labels {
 			if l.Check() != nil || l.Line != "l01" {
 				t.Fatalf("accepted %+v", l)

@@ -41,7 +41,7 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	if err != nil {
 		return part.Saved{}, err
 	}
-	batch, err := parseBatch(body, p, ignoredIn(r.URL.Query()))
+	batch, err := parseBatch(body, p)
 	labels := batch.Labels
 	if err != nil || len(labels) == 0 {
 		return batch.answer(part.Saved{}), err

@@ -188,7 +188,7 @@ func TestAHugeListIsRefusedInLittleMemory(t *testing.T) {
 	body := []byte(`{"labels":[` + strings.Repeat("{},", part.MaxBatchBytes/3-10) + "{}]}")
 	result := testing.Benchmark(func(b *testing.B) {
 		for b.Loop() {
-			if _, err := parseBatch(body, &plan.Plan{}, nil); rpc.StatusOf(err) != http.StatusRequestEntityTooLarge {
+			if _, err := parseBatch(body, &plan.Plan{}); rpc.StatusOf(err) != http.StatusRequestEntityTooLarge {
 				t.Errorf("got %v", err)
 			}
 		}
@@ -207,7 +207,7 @@ func TestALabelThatCannotMeanWhatItsSenderDidIsRefused(t *testing.T) {
 		`"part":"A","secondLook":true`:                 `"second_look"`,
 		`"part":"A","judgedAt":"2026-03-02T06:00:30Z"`: `"judged"`,
 	} {
-		_, err := parseBatch([]byte(`{"labels":[{"line":"l01","defective":true,`+fields+`}]}`), p, nil)
+		_, err := parseBatch([]byte(`{"labels":[{"line":"l01","defective":true,`+fields+`}]}`), p)
 		if rpc.StatusOf(err) != http.StatusBadRequest || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v", fields, err)
 		}
@@ -228,10 +228,11 @@ func TestAMisplacedOrMisspeltKindOfLabelIsRefused(t *testing.T) {
 		{batch: `"secondLook":true,`, refused: true},
 		{batch: `"second-look":true,`, refused: true},
 		{label: `"second-look":"true",`, refused: true},
-		{label: `"Kontrola":"wadliwy",`, refused: true},
+		{batch: `"correction":0,"secondLook":{"by":"ann"},`},
+		{batch: `"correction":false,"second_look":"never",`, label: `"second-look":false,`},
 		{label: `"Second_Look":true,"plant":"","by":"ann",`},
 	} {
-		_, err := parseBatch([]byte(`{`+c.batch+`"labels":[{`+c.label+`"part":"A","line":"l01","defective":true}]}`), p, nil)
+		_, err := parseBatch([]byte(`{`+c.batch+`"labels":[{`+c.label+`"part":"A","line":"l01","defective":true}]}`), p)
 		if (err != nil) != c.refused || c.refused && rpc.StatusOf(err) != http.StatusBadRequest {
 			t.Errorf("%+v: got %v", c, err)
 		}
