@@ -121,7 +121,7 @@ func (t *totals) datedUpTo(now int64) *totals {
 
 // publishTotals records those that are this agent's turn, and then lets them leave. It needs the turn.
 func (l *Ledger) publishTotals(p *plan.Plan) error {
-	vouched := l.checkRecord()
+	record := l.checkRecord()
 	t, now := l.totals.Load(), l.steadyNow()
 	started := now - (clock.Now() - l.openedAt).Milliseconds()
 	// Only a node shows whether the clock was set while the agent was off. If that went unnoticed, the record begins again.
@@ -139,7 +139,7 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 			turn.OtherKnownSince = new(now - known.Milliseconds())
 		}
 		// An old disk looks like a restart. Only the other agent has the totals since, and only a receipt shows that there are none.
-		if l.freshness.isCopying() || !vouched {
+		if settled := record == told.Confirmed || record != told.Unsure && !l.freshness.isCopying(); !settled {
 			turn.Since = max(turn.Since, started)
 		}
 		t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), l.evidence.unreported(p))
@@ -151,8 +151,8 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 	return l.saveTotals(t)
 }
 
-// checkRecord begins the record again if it may lack totals that have left, and reports whether that is settled. It needs the turn.
-func (l *Ledger) checkRecord() (settled bool) {
+// checkRecord begins the record again if it may lack totals that have left, and returns what is known of it. It needs the turn.
+func (l *Ledger) checkRecord() told.Record {
 	t, record := l.totals.Load(), l.Told.Record(clock.Now()-l.loadedAt)
 	if serial := l.Told.Serial(); record == told.Old || serial > t.Serial {
 		t = new(*t)
@@ -162,7 +162,7 @@ func (l *Ledger) checkRecord() (settled bool) {
 		}
 		_ = l.saveTotals(t) // maintain tries again
 	}
-	return record != told.Unsure
+	return record
 }
 
 func (l *Ledger) saveTotals(t *totals) (err error) {

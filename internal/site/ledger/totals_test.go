@@ -149,6 +149,12 @@ func TestAPlantThatHasLostItsTotalsShowsNoSingleLabel(t *testing.T) {
 
 func TestAnAgentOnAnOldDiskRepeatsNoTurnWhileTheOtherIsDown(t *testing.T) {
 	t.Parallel()
+	t.Run("a new leader", func(t *testing.T) { oldDiskBesideADeadAgent(t, false) })
+	t.Run("the same leader", func(t *testing.T) { oldDiskBesideADeadAgent(t, true) })
+}
+
+func oldDiskBesideADeadAgent(t *testing.T, sameLeader bool) {
+	t.Parallel()
 	p := newPlant(t, 2, 1)
 	a, b := p.agents[0], p.agents[1]
 	p.judge(0, 30, justNow)
@@ -156,6 +162,9 @@ func TestAnAgentOnAnOldDiskRepeatsNoTurnWhileTheOtherIsDown(t *testing.T) {
 	p.copyDisk(a, a.dir+".image")
 	p.label(a, slices.Concat(truth(21, 26), truth(11, 16)))
 	p.awaitTold(b, 10)
+	if sameLeader {
+		p.earlierTotals = new(a.ledger.Told.Serial())
+	}
 	p.wipe(a)
 	b.stop()
 	p.check(os.Rename(a.dir+".image", a.dir))
@@ -180,6 +189,21 @@ func TestLabelsOfPartsFromBeforeARestartLeave(t *testing.T) {
 	p.start(a)
 	p.label(a, truth(0, 10))
 	p.awaitTold(a, 10)
+}
+
+func TestLabelsOfPartsFromBeforeARestartLeaveBesideADeadAgent(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 30, justNow)
+	p.told(a)
+	p.trace(a, v2) // the node ships once more
+	p.earlierTotals = new(a.ledger.Told.Serial())
+	b.stop()
+	a.stop()
+	p.start(a)
+	p.label(a, truth(0, 30))
+	p.awaitTold(a, 30)
 }
 
 func TestSettingANewAgentsClockKeepsNoLabelBack(t *testing.T) {

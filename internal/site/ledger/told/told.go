@@ -28,7 +28,10 @@ type Record int
 // The answers.
 const (
 	Unsure Record = iota
+	// Whole holds unless the other agent's record shows more.
 	Whole
+	// Confirmed needs no word of the other agent, since both HQ's leader and a node know the record's number.
+	Confirmed
 	// Old is given once, and the record must then begin again.
 	Old
 )
@@ -42,7 +45,9 @@ type Receipts struct {
 	nodes map[fleet.NodeID]bool
 	// hqAnswered says that HQ has had its say. hqVouches and nodeVouches say that they know of the record, and of no later one.
 	hqAnswered, hqVouches, nodeVouches bool
-	old, begunAgain                    bool
+	// hqKnowsSerial is false if the earlier starts were of release 5, which tells HQ no number.
+	hqKnowsSerial   bool
+	old, begunAgain bool
 	// copied is when the other agent's record was last copied, and answered when the report was sent that HQ last answered.
 	// That agent may have told totals until unknownUntil that the copy lacks.
 	copied, answered, unknownUntil time.Duration
@@ -88,7 +93,7 @@ func (r *Receipts) HQAnswered(c *health.Confirmation, sent time.Duration) {
 	}
 	r.hqAnswered = true
 	if earlier := c.EarlierTotals; earlier != nil {
-		r.hqVouches, r.serial = true, max(r.serial, *earlier)
+		r.hqVouches, r.hqKnowsSerial, r.serial = true, *earlier != 0, max(r.serial, *earlier)
 		r.old = r.old || *earlier > r.loaded && !r.begunAgain
 	}
 	if told := sent - c.OtherTold; c.OtherTold != 0 && told > r.copied+slack {
@@ -126,6 +131,8 @@ func (r *Receipts) Record(ready time.Duration) Record {
 	case r.old || !vouched && waited && len(r.nodes) > 0:
 		r.old, r.begunAgain = false, true
 		return Old
+	case r.hqKnowsSerial && r.nodeVouches:
+		return Confirmed
 	case vouched || waited:
 		return Whole
 	}

@@ -21,7 +21,10 @@ func TestARecordIsWholeOnlyByAReceipt(t *testing.T) {
 		first, last Record
 	}{
 		"a restart":                         {heard(loaded), nil, Whole, Whole},
-		"an image, beside an idle node":     {heard(loaded + 1), []uint64{loaded}, Old, Whole},
+		"a restart, and a node":             {heard(loaded), []uint64{loaded}, Confirmed, Confirmed},
+		"a restart of release 5":            {heard(0), []uint64{loaded}, Whole, Whole},
+		"a node that knows more than HQ":    {heard(loaded), []uint64{loaded + 1}, Old, Confirmed},
+		"an image, beside an idle node":     {heard(loaded + 1), []uint64{loaded}, Old, Confirmed},
 		"no answer of HQ":                   {&health.Confirmation{Closed: true}, []uint64{loaded}, Unsure, Unsure},
 		"a new leader, and a node":          {newLeader, []uint64{loaded - 1}, Whole, Whole},
 		"a node that knows of later totals": {newLeader, []uint64{loaded + 1}, Old, Whole},
