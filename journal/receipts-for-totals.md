@@ -30,3 +30,14 @@ An agent from an image still goes on if no other agent has the later totals, the
 
 [One late shipment looked like a slow clock](bugs/late-first-shipment-looks-like-a-wrong-clock.md), because a boot's first counted at once: an idle node sends no other. The agent now asks such a node to ship again, and the first counts like any other.
 A clock that is behind is therefore reported ten seconds later.
+
+## What a tester found
+
+A second model killed both agents during a wave, started one, and sent it 2,400 labels of earlier parts. HQ said "p01 has no labels yet" until the other agent was back. So the cost above was understated: not only the rests waited, but every label of an earlier part. Release 5 did the same.
+The agent waited for the other's record, to rule out an old disk, although it now had receipts for that. Where both the leader and a node know its number, it no longer waits. The same run now shows the labels at HQ.
+
+One receipt would not do. The other agent may have told a total that this one never reported, and an idle node's number may be old. So it still waits under a leader that is new since its restart, and for hours from before the other's death.
+
+That delays only what HQ decides from all plants' counts. With the line running, both releases promoted a better version in about 70 s under a new leader, and rolled a worse one back in under 15 s. With it stopped, the plant rolled back a worse one on labels that HQ had not seen.
+
+An agent from an image showed no changed total, with its nodes from images or under a new leader. An idle node whose clock was ten minutes behind was reported after 12 s, and a shipment to frozen agents raised no warning.

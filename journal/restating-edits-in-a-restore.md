@@ -25,3 +25,10 @@ Two opposite *first* labels stay disputed. Neither was meant to replace the othe
 ## A test that could not pass
 
 `TestARestoreDisputesNoNewerCorrection` still failed with the fix. It looked for one defect in the agent's counts, which show labels only in tens. It now asks the index, with the same input, and fails without the fix.
+
+## What a tester found
+
+A second model restored real agents, each in turn and one twice, with and without the nodes' records. Newer corrections and a newer mapping stayed in force, and a correction between the two restores was not undone.
+
+Two cases end in a dispute, which the queue shows and a further correction ends. The restore cannot write again what the other agent takes while this one is stopped. Only a rule of order that both agents share would cover that.
+And if a late retry of one of the backup's corrections follows a newer correction on the new disk, the two are disputed. The newer one's copy would have to name the retry, and two restores could then write different entries under one number.

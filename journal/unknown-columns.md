@@ -18,7 +18,7 @@ Each release since has added words, and each tester has found the next one. A fi
 The lists of hints, notes, machines' words, stems and further names are gone, and so are the tests for what looks like an id or a trace. Values still choose which answers are *offered*, which decides nothing.
 The words for results stay, since a word that is not on that list is asked about.
 
-The API had the same rule, with a list of six misspellings such as `secondLook`. It now refuses every unknown field. The exceptions go into the address and not the body: that can be changed in a bought program too, and release 5 ignores it, so senders can be prepared before the upgrade.
+The API had the same rule, with a list of six misspellings such as `secondLook`. We had it refuse every unknown field too, unless the address named it in `?ignore=`. [That was undone](#what-a-tester-found).
 
 ## What deleting the lists broke
 
@@ -37,4 +37,14 @@ Files relied on that 400, and sent one row of each line and class first, so that
 
 ## The cost
 
-One command for each layout, and one change of address for each program with fields of its own. Until then their labels are refused. A column that was once called harmless is not looked at again.
+One command for each layout. Until then its files are refused. A column that was once called harmless is not looked at again.
+
+## What a tester found
+
+A second model upgraded a plant's agents from release 5, one at a time, under a sender that adds `"lot": 7` to each label. Release 5 saved it. The new agent answered 400, and with `partial` it answered **200 with nothing saved**. Status showed neither.
+Release 5's OpenAPI document forbade such fields, but its agents took them on purpose, and two changelogs told senders to rename only those that clash.
+
+The two cases differ. A file stays on its disk, and a person reads the question. A program may keep no copy, and the manual tells it to repeat only a 503. It also states `defective` itself, so no unknown field is taken for the result.
+The gain was to catch a misspelt option when a sender is written. So release 5's rule is back, and the answer lists `ignored_fields`, which catches that too.
+
+Twenty-two files tried foreign and nameless columns, names that are only a sign, repeated names, extra cells and a second header. A finding was dropped only where it stood under the manual's `model` or `inspector`, in an unknown word. No fault showed in a mapping of release 5, which was extended beside an agent of release 5 and survived that one's upgrade.

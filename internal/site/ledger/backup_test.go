@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/site/backup"
 )
 
@@ -321,6 +322,32 @@ func TestARestoreDisputesNoNewerCorrection(t *testing.T) {
 	if !p.standsAsDefective(a, 1) {
 		t.Errorf("the defect does not count, and the part has %+v", labels)
 	}
+}
+
+func TestARestoreDisputesNoCorrectionThatTheOtherAgentTakesMeanwhile(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	correct := func(defective bool) {
+		p.label(b, []part.Label{{Part: id(1), Line: "l01", Judged: verdict(1).Time, Defective: defective, Correction: true}})
+	}
+	p.judge(0, 10)
+	p.settle(a, b)
+	correct(false)
+	saved := p.extractedBackup(b)
+	for _, m := range []*machine{a, b, n} {
+		p.wipe(m)
+	}
+	p.start(a, b, n)
+	a.stop()
+	p.check(Restore(saved, a.dir))
+	correct(true)
+	p.start(a)
+	p.awaitPull(a, b)
+	stands := p.standsAsDefective(a, 1)
+	correct(true)
+	p.await("a further correction to stand", func() bool { return p.standsAsDefective(a, 1) })
+	knownissue.Expect(t, stands, "the newer correction is disputed")
 }
 
 func TestARestoreKeepsTheOrderOfNewerCorrectionsAtBothAgents(t *testing.T) {
