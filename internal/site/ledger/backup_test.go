@@ -359,7 +359,7 @@ func TestARestoreKeepsTheOrderOfNewerCorrectionsAtBothAgents(t *testing.T) {
 			a, b, n := p.agents[0], p.agents[1], p.nodes[0]
 			correct := func(m *machine, number int, defective bool, key string) {
 				label := part.Label{Part: id(number), Line: "l01", Judged: verdict(number).Time, Defective: defective, Correction: true}
-				if status, answer := p.postText(m, part.PathLabels, string(must(json.Marshal(part.Batch{Labels: []part.Label{label}, Key: key})))); status != http.StatusOK {
+				if status, answer := p.postText(m, string(must(json.Marshal(part.Batch{Labels: []part.Label{label}, Key: key})))); status != http.StatusOK {
 					t.Fatal(answer)
 				}
 			}

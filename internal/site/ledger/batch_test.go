@@ -14,9 +14,9 @@ import (
 )
 
 // postText sends a body until the agent is ready for it.
-func (p *plant) postText(a *machine, path, body string) (status int, answer string) {
+func (p *plant) postText(a *machine, body string) (status int, answer string) {
 	p.await("an answer", func() bool {
-		resp := p.post(a, path, plan.Labels, []byte(body))
+		resp := p.post(a, part.PathLabels, plan.Labels, []byte(body))
 		defer resp.Body.Close()
 		status, answer = resp.StatusCode, string(must(io.ReadAll(resp.Body)))
 		return status != http.StatusServiceUnavailable
@@ -41,10 +41,10 @@ func TestNoSingleLabelsFaultRefusesAPartialBatch(t *testing.T) {
 	untimely := fmt.Sprintf(`{"part":%q,"line":"l01","defective":true,"judged":"2001-01-01T00:00:00Z"}`, id(3))
 	labels := `{"labels":[` + strings.Join(append(faulty, defect(id(0)), defect(id(1)), defect("unknown"), untimely), ",") + `]`
 
-	if status, answer := p.postText(a, part.PathLabels, labels+`}`); status != http.StatusBadRequest || stored() != 0 {
+	if status, answer := p.postText(a, labels+`}`); status != http.StatusBadRequest || stored() != 0 {
 		t.Errorf("a batch that is not partial gets %d, %s", status, answer)
 	}
-	status, answer := p.postText(a, part.PathLabels, labels+`,"partial":true}`)
+	status, answer := p.postText(a, labels+`,"partial":true}`)
 	var saved part.Saved
 	p.check(json.Unmarshal([]byte(answer), &saved))
 	var refused []int
@@ -55,7 +55,7 @@ func TestNoSingleLabelsFaultRefusesAPartialBatch(t *testing.T) {
 		!slices.Equal(saved.ContradictedLabels, []int{11}) || !slices.Equal(saved.UnmatchedLabels, []int{12}) {
 		t.Fatalf("got %d, %s", status, answer)
 	}
-	if status, answer := p.postText(a, part.PathLabels, `{"partial":true,"labels":[`+faulty[0]+`]}`); status != http.StatusOK || !strings.Contains(answer, "retired") {
+	if status, answer := p.postText(a, `{"partial":true,"labels":[`+faulty[0]+`]}`); status != http.StatusOK || !strings.Contains(answer, "retired") {
 		t.Errorf("with no sound label: got %d, %s", status, answer)
 	}
 }
@@ -69,7 +69,7 @@ func TestASendersOwnFieldsCostItNoLabel(t *testing.T) {
 	p.settle(a)
 	for n, partial := range []bool{false, true} {
 		body := fmt.Sprintf(`{"partial":%t,"lot":7,"labels":[{"part":%q,"line":"l01","Defective":true,"shift no":1,"note":null}]}`, partial, id(n))
-		status, answer := p.postText(a, part.PathLabels, body)
+		status, answer := p.postText(a, body)
 		if status != http.StatusOK || !strings.Contains(answer, `"ignored_fields":["lot","note","shift no"]`) {
 			t.Errorf("with partial %t: got %d, %s", partial, status, answer)
 		}
