@@ -37,6 +37,11 @@ func (c Cameras) HasViews() bool { return c.Views > 0 || len(c.ModelViews) > 0 }
 // ViewsOf returns how many verdicts the model gives a part, or zero if the fleet file does not say.
 func (c Cameras) ViewsOf(model ModelName) int { return cmp.Or(c.ModelViews[model], c.Views) }
 
+// MostViews returns the highest number of any model, or zero.
+func (c Cameras) MostViews() int {
+	return slices.Max(slices.AppendSeq([]int{c.Views}, maps.Values(c.ModelViews)))
+}
+
 // viewsText returns them as in a fleet file.
 func (c Cameras) viewsText() string {
 	var byName mapping

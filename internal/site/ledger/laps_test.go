@@ -65,3 +65,17 @@ func TestWithoutItsViewsALineSaysThatItCannotTellCamerasFromLaps(t *testing.T) {
 	p.expectRefusal(allDefective(0, 10, time.Time{}), "cannot tell")
 	p.expectRefusal(allDefective(0, 10, time.Time{}), "cameras: {views: N}")
 }
+
+// A challenge's refusal asks for the views, and whoever gives them may not think of ids_come_round.
+func TestALineWithItsViewsStillNoticesIDsThatComeRound(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.setCameras(fleet.Cameras{Views: 1})
+	a, start := p.agents[0], time.Now().Add(-5*time.Minute)
+	for lap := range 5 {
+		p.judge(0, 100, at(start.Add(time.Duration(lap)*time.Minute)))
+	}
+	p.settle(a)
+	p.expectRefusal(allDefective(0, 10, time.Time{}), "ids_come_round")
+	p.expect(500, 0, 0, a)
+}

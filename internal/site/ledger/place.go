@@ -248,7 +248,8 @@ func noRest(cameras fleet.Cameras) string {
 	case cameras.IDsComeRound:
 		return "is on a line whose ids come round, and name one part after another" + remedy
 	case cameras.HasViews():
-		return "has kept coming for over ten minutes, or was counted before the line had its views, so it may name one part after another" + remedy
+		return "has had more verdicts than the line's views, has kept coming for over ten minutes, or was counted before the line had its views, so it may name one part after another" +
+			remedy + `. If its ids come round, give the line's cameras "ids_come_round: true" in the fleet file`
 	}
 	return "has either named one part after another without ten minutes of rest, or passed further cameras, and kestrel cannot tell which" + remedy +
 		`. For later parts, give the line "cameras: {views: N}" in the fleet file`

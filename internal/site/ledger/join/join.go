@@ -53,7 +53,7 @@ type Line struct {
 	Behind bool
 	// Complete says that every verdict so far has come, from the line's nodes and from the other agent. Place needs it.
 	Complete bool
-	// Cameras may say how many views a part has, and whether ids come round. Only if it does not, Laps decides.
+	// Cameras may say how many views a part has, and that ids come round. Unless it says that, Laps decides.
 	Cameras fleet.Cameras
 	// Laps is what the line's verdicts have shown so far. Judge updates it.
 	Laps *Laps
@@ -136,7 +136,7 @@ func (v *view) addVerdict(judged verdict) (*Part, Use) {
 func (v *view) addView(p *Part, view verdict) Use {
 	v.change(p).add(view, v.id)
 	views := p.mostViews()
-	v.Laps.noteView(v.id, views, view.at)
+	v.Laps.noteView(v.id, views, v.Cameras.MostViews(), view.at)
 	switch {
 	case p.overrun:
 		v.addAlone(view, p)

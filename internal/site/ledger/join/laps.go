@@ -42,9 +42,9 @@ func (l *Laps) notePart(at int64, use Use) {
 	}
 }
 
-// noteView takes a part's further view.
-func (l *Laps) noteView(id string, views int, at int64) {
-	if l.Excess < lapped && views > l.Usual+extraViews && at > l.Newest+part.Together.Milliseconds() && id != l.LastID {
+// noteView takes a part's further view. stated is the most views that the fleet file gives a part, or zero.
+func (l *Laps) noteView(id string, views, stated int, at int64) {
+	if l.Excess < lapped && views > max(l.Usual, stated)+extraViews && at > l.Newest+part.Together.Milliseconds() && id != l.LastID {
 		l.Excess++
 		l.LastID = id
 	}
@@ -59,16 +59,15 @@ func (l *Laps) noteView(id string, views int, at int64) {
 }
 
 // tooMany reports whether the line's counter comes round too soon, and so many views must be of several parts.
-func (l *Laps) tooMany(views int) bool { return l.Excess == lapped && views > l.Usual }
+func (l *Laps) tooMany(views, stated int) bool {
+	return l.Excess == lapped && views > max(l.Usual, stated)
+}
 
 // hasLaps reports whether a part's verdicts are too many for one. They are not dealt out into runs of so many views: one lost
 // or resent frame would shift every later run, and give labels to the wrong parts.
 func (l *Line) hasLaps(p *Part) bool {
-	if !l.Cameras.HasViews() {
-		return l.Laps.tooMany(p.mostViews())
-	}
 	if !l.Cameras.IDsComeRound {
-		return false
+		return l.Laps.tooMany(p.mostViews(), l.Cameras.MostViews())
 	}
 	views := map[fleet.ModelName]int{}
 	for _, v := range p.verdicts {
