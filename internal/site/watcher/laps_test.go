@@ -258,3 +258,52 @@ func TestAChallengeCountsTheViewsOfAPartsLastRun(t *testing.T) {
 		}
 	}
 }
+
+// No id has left a line that is being filled, so none shows how many cameras it has.
+func TestAChallengeTakesNoCarriersThatKeepComingForCameras(t *testing.T) {
+	const s = time.Second
+	for _, line := range []struct {
+		// One more carrier is put on each second.
+		lap, filling time.Duration
+		cameras      []time.Duration
+	}{
+		{6 * s, 40 * s, []time.Duration{0}},
+		{6 * s, 15 * s, []time.Duration{0}},
+		{20 * s, 100 * s, []time.Duration{0}},
+		{6 * s, 40 * s, []time.Duration{0, s}},
+		{10 * s, 60 * s, []time.Duration{0, 3 * s}},
+	} {
+		start := time.Now().Add(-2 * time.Minute)
+		var records []part.Record
+		run := func(id string, at time.Duration, reject bool) {
+			for _, delay := range line.cameras {
+				if at+delay < line.filling {
+					records = append(records, part.Record{ID: id, Time: start.Add(at + delay), Version: "v1", Reject: reject})
+				}
+			}
+		}
+		for first := time.Duration(0); first < line.filling; first += s {
+			for at := first; at < line.filling; at += line.lap {
+				run(fmt.Sprint("C-", first), at+time.Duration(len(records)%7)*s/20, false)
+			}
+		}
+		run("RED", line.filling-line.lap-4*s, true)
+		run("RED", line.filling-4*s, false)
+		err := challengeOver(t, map[time.Duration][]part.Record{0: records}, func(string) bool { return false })
+		if rpc.StatusOf(err) != http.StatusBadRequest {
+			t.Errorf("%+v: got %v", line, err)
+		}
+	}
+}
+
+func TestAChallengeSaysThatASilentNodeMayHaveTheMissingVerdict(t *testing.T) {
+	agent := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		out := part.TraceWriter{W: w}
+		_ = out.Begin(part.Account{})
+		_ = out.End([]part.Gap{{Node: "p01/lathe/n1", Cause: part.Unreachable}})
+	})
+	search := runSearch{client: rpc.Loopback(agent, ""), track: lathe, nodes: []fleet.Node{{ID: "p01/lathe/n1"}}}
+	if err := search.fillAll(t.Context(), []linewatch.Check{{Part: "RED", Defective: true}}); rpc.StatusOf(err) != http.StatusServiceUnavailable {
+		t.Errorf("got %v", err)
+	}
+}

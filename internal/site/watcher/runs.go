@@ -69,7 +69,14 @@ func (s *runSearch) fill(ctx context.Context, check *linewatch.Check) (doubt, er
 		return nil, err
 	}
 	verdicts := slices.DeleteFunc(trace.Others, func(o part.Other) bool { return !s.isVerdict(o.Node, &o.Record) })
+	gaps := slices.DeleteFunc(trace.Gaps, func(g part.Gap) bool {
+		return !slices.ContainsFunc(s.nodes, func(n fleet.Node) bool { return n.ID == g.Node && !n.Maintenance })
+	})
 	if len(verdicts) == 0 {
+		// The other agent may hear that node, and a command asks it next.
+		if i := slices.IndexFunc(gaps, func(g part.Gap) bool { return g.Cause == part.Unreachable }); i >= 0 {
+			return nil, rpc.Errorf(http.StatusServiceUnavailable, "this site agent has no verdict on %.80q, but %s does not answer it, and may have one: check the id, or try again once that node is back", check.Part, gaps[i].Node)
+		}
 		return nil, rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", linewatch.View{TrackID: s.track}.Name(), check.Part)
 	}
 	views, err := readLastRun(check, verdicts, s.log)
@@ -79,7 +86,7 @@ func (s *runSearch) fill(ctx context.Context, check *linewatch.Check) (doubt, er
 	if err != nil || check.Defective != check.Rejected {
 		return nil, err
 	}
-	if gap := s.checkGaps(trace.Gaps, views[0]); gap != nil || s.views > 0 {
+	if gap := checkGaps(gaps, views[0]); gap != nil || s.views > 0 {
 		return cmp.Or(gap, doubt), nil
 	}
 	return s.checkIsLastRun(ctx, check, views), nil
@@ -138,10 +145,9 @@ func (s *runSearch) trace(ctx context.Context, query part.Query, visit func(part
 }
 
 // checkGaps fails if one of the line's nodes may have judged the part again, and its record has not come.
-func (s *runSearch) checkGaps(gaps []part.Gap, last part.Other) error {
+func checkGaps(gaps []part.Gap, last part.Other) error {
 	for _, g := range gaps {
 		switch {
-		case !slices.ContainsFunc(s.nodes, func(n fleet.Node) bool { return n.ID == g.Node && !n.Maintenance }):
 		case g.Cause == part.Unreachable:
 			return rpc.Errorf(http.StatusServiceUnavailable, "%s does not answer, and may have a later verdict on %.80q: try again once it is back or in maintenance", g.Node, last.ID)
 		case g.To.After(judged(last)) && time.Until(g.To) < gapSlack:
@@ -181,7 +187,7 @@ func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, erro
 	}
 	// The newest part is the first to show that ids come round, but it may be a sample with an id of its own.
 	typical, _ := medianViews(times, viewsWithin)
-	run := cameraSpan(times)
+	run := cameraSpan(times, newest)
 	for _, id := range []string{latest, typical} {
 		last := part.Record{ID: id, Time: lasts[id].byNode, Model: s.track.Model}
 		alone, err := s.alone(ctx, string(s.track.Line), &last)
@@ -199,21 +205,22 @@ func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, erro
 
 // cameraSpan returns how far apart one id's verdicts are shown to be from cameras, and not from laps, of which the ledger knows
 // only after the third. Parts reach a further camera while new ids keep coming, but no carrier is back before the others have
-// come. So this goes by what a tenth of the ids had done when half of them had yet to come.
-func cameraSpan(times map[string][]time.Time) time.Duration {
+// come. So this goes by what a tenth of the ids had done when half of them had yet to come. That fails while a line is being
+// filled with carriers, so only a run that has ended counts. newest is the time of the line's last verdict.
+func cameraSpan(times map[string][]time.Time, newest time.Time) time.Duration {
 	var firsts []time.Time
 	for _, all := range times {
-		firsts = append(firsts, slices.MinFunc(all, time.Time.Compare))
+		slices.SortFunc(all, time.Time.Compare)
+		firsts = append(firsts, all[0])
 	}
 	slices.SortFunc(firsts, time.Time.Compare)
 	halfway := firsts[len(firsts)/2]
 	var spans []time.Duration
 	for _, all := range times {
 		var span time.Duration
-		first := slices.MinFunc(all, time.Time.Compare)
-		for _, t := range all {
+		for _, t := range endedRun(all, newest) {
 			if t.Before(halfway) {
-				span = max(span, t.Sub(first))
+				span = t.Sub(all[0])
 			}
 		}
 		spans = append(spans, span)
@@ -221,6 +228,23 @@ func cameraSpan(times map[string][]time.Time) time.Duration {
 	slices.Sort(spans)
 	// Half as much again allows for slower parts. On carriers the span is under half a lap, so this stays under a whole one.
 	return min(max(spans[len(spans)*9/10]*3/2, part.Together), viewsWithin)
+}
+
+// endedRun returns an id's verdicts, which are in order, up to the last pause that shows a part to have passed its last camera.
+// A carrier that is still on the line comes back at the same pace, give or take half.
+func endedRun(all []time.Time, newest time.Time) (run []time.Time) {
+	var longest time.Duration
+	for i := 1; i < len(all); i++ {
+		gap := all[i].Sub(all[i-1])
+		if gap > longest*3/2 {
+			run = all[:i]
+		}
+		longest = max(longest, gap)
+	}
+	if newest.Sub(all[len(all)-1]) > longest {
+		return all
+	}
+	return run
 }
 
 // medianViews returns the median number of verdicts in the ids' last runs of a given length, and an id that has so many.
