@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -104,15 +103,7 @@ func TestAFailedChallengeStandsThroughTheLossOfEachAgentAndAStopOfItsLine(t *tes
 	b := r.withBroker(false)
 	r.awaitSaved("p01/site/2", "watch/p01%2Fl01%2Finspect.json")
 	r.kill("p01/site/2")
-	parts := r.awaitParts("p01", 50)
-	passed := parts[slices.IndexFunc(parts, func(p traffic.Attempt) bool { return !p.Reject })]
-	r.inPlant("p01", 1, "challenge", "l01", "--bad", passed.Part).says("FAILED")
-	r.await(func() error {
-		if len(r.savedState().LineAlarms) == 0 {
-			return errors.New("HQ has not saved the alarm")
-		}
-		return nil
-	})
+	r.failChallenge()
 	awaitMessage(r, mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status"), func(s mqtt.Status) bool { return !s.OK })
 	statuses := mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status")
 

@@ -37,6 +37,8 @@ type Confirmation struct {
 	EarlierTotals *uint64 `json:"earlier_totals,omitempty"`
 	// Record is what HQ has on record of the plant's nodes. It is not in the plan, since it changes with no new epoch.
 	Record *Record `json:"record,omitempty"`
+	// Alarms comes with that, and has those that HQ has saved for the plant's lines.
+	Alarms []Alarm `json:"line_alarms,omitempty"`
 	// ClockUnix is the leader's wall clock in seconds, by which join tokens expire.
 	ClockUnix int64 `json:"clock_unix,omitempty"`
 	// Recorded says that HQ's log has all that it wants of the decisions in the report.

@@ -41,8 +41,8 @@ type Agent struct {
 	Alarms []Alarm `json:"alarms,omitempty"`
 	// AlarmsUnknown says that it has just started, and has yet to hear of those on a line that runs.
 	AlarmsUnknown bool `json:"alarms_unknown,omitempty"`
-	// Unwatched lists the lines whose alarms it does not know, since it hears neither their nodes nor an agent that does.
-	// Ended has those that it has seen end there.
+	// Unwatched lists the lines that may have alarms of which it has not heard.
+	// Ended has those that it has seen end, until HQ's answer lacks them.
 	Unwatched []fleet.LineID `json:"unwatched,omitempty"`
 	Ended     []EndedAlarm   `json:"ended_alarms,omitempty"`
 	// Lifts lists the holds of the plant and its lines that their labels have cleared.

@@ -29,7 +29,7 @@ func (s *site) openWatcher() (err error) {
 // reportAlarms says that they are unknown only after a start. HQ makes a warning of that, and lines are switched on every day.
 func (s *site) reportAlarms(to *health.Agent) {
 	r := s.watcher.Report(clock.Now())
-	to.Alarms, to.Unwatched, to.Ended = r.Alarms, r.Unknown, r.Ended
+	to.Alarms, to.Unwatched, to.Ended = r.Own, r.Unvouched, r.Ended
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	to.AlarmsUnknown = !r.HasPlan || s.hearsNodeOf(r.NeverKnown)

@@ -182,6 +182,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.ClockUnix, e.Report.Agent.Build = time.Now().Unix(), health.Build(build.Version())
 	e.Report.Agent.Level = build.Level
 	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledgerStatus(), s.ledger.Witness()
+	reported := clock.Now()
 	s.reportAlarms(&e.Report.Agent)
 	e.Report.Agent.Lifts, e.Report.Agent.TotalsSerial = s.ledger.Lifts(), s.ledger.Told.Serial()
 	e.Report.Agent.Copy = &s.logCopy.get().At
@@ -205,6 +206,9 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	}
 	s.ledger.Witnessed(confirmation.Witnessed, confirmation.Epoch)
 	s.ledger.Told.HQAnswered(&confirmation, sent)
+	if confirmation.Record != nil {
+		s.watcher.Recall(reported, confirmation.Alarms)
+	}
 	if confirmation.ClockUnix != 0 {
 		s.hqTime.set(time.Unix(confirmation.ClockUnix, 0))
 	}

@@ -61,9 +61,18 @@ func (t *Tracker) lineAlarms(s *rollout.State, id fleet.PlantID, now time.Durati
 			}
 		}
 	}
-	unlisted := func(a health.Alarm) bool { return a.Line.Plant() != id || !s.Fleet.Has(fleet.Scope(a.Line)) }
+	unlisted := func(a health.Alarm) bool { return a.Line.Plant() != id || !listsTrack(s.Fleet, a.TrackID) }
 	slices.SortFunc(said, health.Alarm.Compare)
 	return slices.Compact(slices.DeleteFunc(said, unlisted)), heard
+}
+
+func listsTrack(f *fleet.File, id fleet.TrackID) bool {
+	for line := range f.Lines(fleet.Scope(id.Line)) {
+		if line.ID == id.Line && line.Lists(id.Model) {
+			return true
+		}
+	}
+	return false
 }
 
 // sawEnd reports whether the agent has seen the alarm end since any agent last reported it. An earlier end may be that of

@@ -34,6 +34,14 @@ func TestALineThatIsOffKeepsItsAlarmWhenAnotherAgentTakesOver(t *testing.T) {
 	}
 }
 
+func TestAnAlarmEndsWithItsModelsPlaceOnALineThatIsOff(t *testing.T) {
+	h := newWorks(t)
+	h.s = h.s.WithLineAlarms(rollout.LineAlarms{"p01": {{TrackID: fleet.TrackID{Line: "p01/l01", Model: "retired"}, Sign: health.ChallengeFailed}}})
+	if alarms, _ := h.tracker.LineAlarms(h.s, "p01", h.now); len(alarms) > 0 {
+		t.Errorf("nobody can accept the alarms %v", alarms)
+	}
+}
+
 func TestTheAlarmOfALineThatIsOffEndsOnlyByWhatCameAfterIt(t *testing.T) {
 	off := []fleet.LineID{"p01/l01"}
 	failed := health.Alarm{TrackID: fleet.TrackID{Line: off[0], Model: "a"}, Sign: health.ChallengeFailed}

@@ -99,7 +99,7 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 			c.Epoch = s.Epoch
 			t.giveLease(&c, s, roster, now)
 		}
-		c.Record, c.Leading = t.record(s, roster), now-t.born
+		c.Record, c.Alarms, c.Leading = t.record(s, roster), s.LineAlarms[a.Plant], now-t.born
 		t.plant(a.Plant).confirmTotals(&c, a.Agent, now)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
 )
@@ -69,7 +70,7 @@ func (w *Watcher) accept(ctx context.Context, by caller, a linewatch.Acceptance)
 	}
 	entry := linewatch.Entry{ID: "acceptance " + cmp.Or(a.Key, rand.Text()), By: by.name, Reason: a.Reason, Forgot: a.Forget}
 	return w.record(ctx, a.TrackID, entry, func(t *track) error {
-		alarms := t.Alarms()
+		alarms := t.shown()
 		switch {
 		case len(alarms) == 0 && !a.Forget:
 			return rpc.Errorf(http.StatusConflict, "line %s has no alarm, so nothing was accepted", a.Line)
@@ -88,7 +89,9 @@ func (w *Watcher) record(ctx context.Context, id fleet.TrackID, e linewatch.Entr
 	if err == nil {
 		t := w.track(id)
 		if _, given := t.Entry(e.ID); !given {
-			err = may(t)
+			if err = may(t); err == nil {
+				t.endRecalled(clock.Now(), &e)
+			}
 		}
 		if err == nil {
 			e.Time = time.Now().UTC()

@@ -1,6 +1,7 @@
 package watcher
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/platform/clock"
 )
@@ -24,8 +26,10 @@ type publicAlarms struct {
 	// announced has those that it reports, and differsSince is when others began to stand.
 	announced    []linewatch.Alarm
 	differsSince time.Duration
-	// ended has when it stopped reporting a sign.
+	// ended has when it stopped reporting a sign, until HQ has taken that.
 	ended map[health.Sign]time.Duration
+	// recalled has those that it knows only from HQ.
+	recalled []linewatch.Alarm
 	// copied has those of the track's Standing that another machine has had.
 	copied []string
 }
@@ -67,6 +71,7 @@ func (w *Watcher) announce(id fleet.TrackID, now time.Duration) {
 			t.differsSince = 0
 		}
 	}
+	w.pruneRecalled(id, now)
 }
 
 func hasSign(alarms []linewatch.Alarm, sign health.Sign) bool {
@@ -75,13 +80,17 @@ func hasSign(alarms []linewatch.Alarm, sign health.Sign) bool {
 
 func (p *publicAlarms) setAnnounced(now time.Duration, alarms []linewatch.Alarm) {
 	for _, a := range p.announced {
-		if p.ended == nil {
-			p.ended = map[health.Sign]time.Duration{}
-		}
-		p.ended[a.Sign] = now
+		p.noteEnd(now, a.Sign)
 	}
 	maps.DeleteFunc(p.ended, func(sign health.Sign, _ time.Duration) bool { return hasSign(alarms, sign) })
 	p.announced = alarms
+}
+
+func (p *publicAlarms) noteEnd(now time.Duration, sign health.Sign) {
+	if p.ended == nil {
+		p.ended = map[health.Sign]time.Duration{}
+	}
+	p.ended[sign] = now
 }
 
 // awaitCopy reports whether a second machine has taken a failed challenge's alarm in time, or that has ended.
@@ -101,11 +110,13 @@ func (w *Watcher) awaitCopy(ctx context.Context, id fleet.TrackID, failure strin
 // Report is what an agent knows of its lines' alarms at one moment. It is fit to leave the plant.
 type Report struct {
 	HasPlan bool
-	// Alarms has those that stand.
-	Alarms []health.Alarm
+	// Alarms has those that stand, and Own the same without those that it has recalled from HQ.
+	Alarms, Own []health.Alarm
 	// Unknown has the lines that may have others, and NeverKnown those of them that have been so since the agent's start.
 	Unknown, NeverKnown []fleet.LineID
-	// Ended has the alarms that the agent has seen end on unknown lines.
+	// Unvouched has the unknown lines, and those on which only silent machines may have an alarm.
+	Unvouched []fleet.LineID
+	// Ended has the alarms that the agent has seen end, and that HQ may still have.
 	Ended []health.EndedAlarm
 }
 
@@ -115,20 +126,27 @@ func (w *Watcher) Report(now time.Duration) Report {
 	defer w.mu.Unlock()
 	r := Report{HasPlan: w.plan != nil, Unknown: w.unknown(now)}
 	r.NeverKnown = slices.DeleteFunc(slices.Clone(r.Unknown), func(line fleet.LineID) bool { return w.hearing(line).knownUntil > 0 })
+	for _, line := range cmp.Or(w.plan, &plan.Plan{}).Lines {
+		if !w.vouches(line.ID, now) {
+			r.Unvouched = append(r.Unvouched, line.ID)
+		}
+	}
 	for id, t := range w.tracks {
 		if !w.listed(id) {
 			continue
 		}
 		w.announce(id, now)
 		for _, a := range t.announced {
+			r.Own = append(r.Own, health.Alarm{TrackID: id, Sign: a.Sign})
+		}
+		for _, a := range slices.Concat(t.announced, t.recalled) {
 			r.Alarms = append(r.Alarms, health.Alarm{TrackID: id, Sign: a.Sign})
 		}
-		if !w.knows(id.Line, now) {
-			for sign, at := range t.ended {
-				r.Ended = append(r.Ended, health.EndedAlarm{Alarm: health.Alarm{TrackID: id, Sign: sign}, Age: max(0, now-at)})
-			}
+		for sign, at := range t.ended {
+			r.Ended = append(r.Ended, health.EndedAlarm{Alarm: health.Alarm{TrackID: id, Sign: sign}, Age: max(0, now-at)})
 		}
 	}
+	slices.SortFunc(r.Own, health.Alarm.Compare)
 	slices.SortFunc(r.Alarms, health.Alarm.Compare)
 	slices.SortFunc(r.Ended, func(a, b health.EndedAlarm) int { return a.Compare(b.Alarm) })
 	return r

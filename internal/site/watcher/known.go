@@ -36,6 +36,8 @@ type hearing struct {
 	// callers has the nodes that have called while the line is unknown, and lastCall dates the latest call.
 	callers  map[fleet.NodeID]*calls
 	lastCall time.Duration
+	// toldUntil has for how long each node's latest word on its alarms holds.
+	toldUntil map[fleet.NodeID]time.Duration
 }
 
 // calls counts one node's by model name. alarmed has the names under which it keeps an alarm.
@@ -58,6 +60,12 @@ func (c *calls) rounds() int {
 
 // hear takes a node's call. Any one node may have been off when an alarm began, so an unknown line waits for all of them.
 func (h *hearing) hear(now time.Duration, line fleet.Line, from fleet.NodeID, c linewatch.Counts) {
+	if len(c.Alarmed) == 0 || slices.Contains(c.Alarmed, c.Model) {
+		if h.toldUntil == nil {
+			h.toldUntil = map[fleet.NodeID]time.Duration{}
+		}
+		h.toldUntil[from] = now + knownFor
+	}
 	if now >= h.knownUntil {
 		h.count(now, from, c)
 		needed := 1
@@ -99,13 +107,6 @@ func (w *Watcher) knows(line fleet.LineID, now time.Duration) bool {
 	return now < w.hearing(line).knownUntil
 }
 
-// KnowsAlarms reports whether the agent knows those of all its lines.
-func (w *Watcher) KnowsAlarms() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.plan != nil && len(w.unknown(clock.Now())) == 0
-}
-
 // unknown needs w.mu.
 func (w *Watcher) unknown(now time.Duration) (lines []fleet.LineID) {
 	if w.plan == nil {
@@ -131,10 +132,12 @@ func (w *Watcher) serveKnown(context.Context, pki.Name, struct{}) (lines []known
 	return lines, nil
 }
 
-// takeKnown counts from the question, so that two agents cannot keep a line known by telling each other.
+// takeKnown follows the merge of all that the other agent had to tell. It counts from the question, so that two agents cannot
+// keep a line known by telling each other.
 func (w *Watcher) takeKnown(asked time.Duration, lines []knownLine) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.sharedUntil = asked + knownFor
 	for _, known := range lines {
 		h := w.hearing(known.Line)
 		h.knownUntil = max(h.knownUntil, asked+min(known.For, knownFor))

@@ -116,6 +116,34 @@ func TestAFailedChallengeIsAnsweredOnceANodeHasItsAlarmOrSaysThatNoneHas(t *test
 	}
 }
 
+func TestAnAgentRecallsHQsAlarmsUntilItHasHeardEveryNode(t *testing.T) {
+	w, failed := openIn(t, t.TempDir()), []health.Alarm{{TrackID: lathe, Sign: health.ChallengeFailed}}
+	w.SetPlan(&plan.Plan{Lines: []plan.Line{{Line: fleet.Line{ID: lathe.Line, Nodes: []fleet.Node{{ID: "p01/lathe/n1"}, {ID: "p01/lathe/n2", Maintenance: true}}}}}})
+	recalls := func(when string, want bool) {
+		t.Helper()
+		w.Recall(clock.Now(), failed)
+		if r := w.Report(clock.Now()); len(r.Own) > 0 || len(r.Alarms) > 0 != want {
+			t.Errorf("%s, the report is %+v", when, r)
+		}
+	}
+	nodeCalls(t, w, linewatch.Guidance{})
+	recalls("beside a node that is off for maintenance", true)
+	passed := linewatch.Entry{ID: "passed", Checks: []linewatch.Check{{Part: "RED", Defective: true, Rejected: true}}}
+	if _, err := w.record(t.Context(), lathe, passed, func(*track) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	recalls("after a challenge has passed", false)
+	if w.Recall(clock.Now()+1, nil); len(w.Report(clock.Now()).Ended) > 0 {
+		t.Error("the agent repeats an end that HQ has taken")
+	}
+	recalls("once HQ has a later alarm", true)
+	nodeCalls(t, w, linewatch.Guidance{})
+	if _, err := w.takeCounts(t.Context(), pki.Name{ID: "p01/lathe/n2"}, linewatch.Counts{}); err != nil {
+		t.Fatal(err)
+	}
+	recalls("after every node's call", false)
+}
+
 func TestAnAgentReportsTheEndOfAnAlarmOnALineThatIsOff(t *testing.T) {
 	w := challenged(t, openIn(t, t.TempDir()), "failed", false)
 	hasAlarm(t, w, health.ChallengeFailed)

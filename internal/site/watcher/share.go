@@ -98,11 +98,9 @@ func (w *Watcher) follow(ctx context.Context, other string) {
 	}
 }
 
-// askKnown returns nothing from an agent that is silent, or of release 5.
+// askKnown returns nothing from an agent that is silent, or of release 5. It asks also while every line is known, or a line
+// that only the other agent hears would lapse before each question.
 func (w *Watcher) askKnown(ctx context.Context, other string) []knownLine {
-	if w.KnowsAlarms() {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	known, err := rpc.Call[[]knownLine](ctx, w.Client, other, pathKnown, struct{}{})

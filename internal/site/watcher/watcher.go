@@ -52,6 +52,8 @@ type Watcher struct {
 	plan     *plan.Plan
 	tracks   map[fleet.TrackID]*track
 	hearings map[fleet.LineID]*hearing
+	// sharedUntil is for how long the agent counts as having all that another has.
+	sharedUntil time.Duration
 }
 
 type track struct {
@@ -194,7 +196,7 @@ func (w *Watcher) Views(only fleet.LineID) ([]linewatch.View, error) {
 }
 
 func (t *track) view(id fleet.TrackID, wholeLog bool) linewatch.View {
-	view := linewatch.View{TrackID: id, Learning: t.Learning(), Frames: len(t.Limits()) > 0, Alarms: t.Alarms(), Log: []linewatch.Entry{}}
+	view := linewatch.View{TrackID: id, Learning: t.Learning(), Frames: len(t.Limits()) > 0, Alarms: t.shown(), Log: []linewatch.Entry{}}
 	if wholeLog {
 		view.Log = append(view.Log, t.Log...)
 	} else if last, ok := linewatch.LastChallenge(t.Log); ok {

@@ -44,6 +44,12 @@ func produce(w *Watcher, rejects float64) {
 // Alarms returns those that the agent reports now.
 func (w *Watcher) Alarms() []health.Alarm { return w.Report(clock.Now()).Alarms }
 
+// KnowsAlarms reports whether the agent knows those of all its lines.
+func (w *Watcher) KnowsAlarms() bool {
+	r := w.Report(clock.Now())
+	return r.HasPlan && len(r.Unknown) == 0
+}
+
 func hasAlarm(t *testing.T, w *Watcher, want health.Sign) {
 	t.Helper()
 	if got := w.Alarms(); want == "" && len(got) > 0 || want != "" && (len(got) != 1 || got[0] != health.Alarm{TrackID: lathe, Sign: want}) {
