@@ -22,6 +22,17 @@ func TestOnlyAPublishedModelMayTurnOnAClassThatItsPlantTurnedOff(t *testing.T) {
 	}
 	says(t, s, PublishChecked{Publish: publish("v9"), Needs: needs("a", "a", "p01/l01")}, ErrBadInput, "p01/l01 would turn on a class")
 	// Release 5 noted no revivals.
-	commit(t, s, PublishChecked{Publish: publish("old"), Needs: needs("a", "a")}, PublishChecked{Publish: publish("tuned"), Needs: needs("a", "b", "p01/l01")})
+	s = commit(t, s, PublishChecked{Publish: publish("old"), Needs: needs("a", "a")}, PublishChecked{Publish: publish("tuned"), Needs: needs("a", "b", "p01/l01")})
 	says(t, s, PublishChecked{Publish: publish("v9"), Needs: needs("b", "a", "p01/l01")}, ErrBadInput, "p01/l01 would turn on a class")
+}
+
+// The line's thresholds are those of the published model, and yet its plant has only now turned the class off.
+func TestAPlantsNewNeverIsNotPublishedUnderALinesOldThreshold(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	needs := func(inPlant string, revivals ...fleet.LineID) api.ModelNeeds {
+		overrides := map[fleet.Scope]string{"p01": inPlant, "p01/l01": "a"}
+		return api.ModelNeeds{Revivals: revivals, RevivalsNoted: true, Tuning: api.Tuning{Base: plan.Digest{1}, Overrides: overrides}}
+	}
+	s = commit(t, s, PublishChecked{Publish: publish("old"), Needs: needs("on")})
+	says(t, s, PublishChecked{Publish: publish("v9"), Needs: needs("never", "p01/l01")}, ErrBadInput, "p01/l01 would turn on a class")
 }

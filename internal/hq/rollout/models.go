@@ -74,8 +74,11 @@ func (c PublishChecked) decide(d *draft) error {
 		return BadInput(`model.json takes pictures, and names no decoder: add "decoder": "strict", as kestrel model publish does`)
 	}
 	for _, line := range c.Needs.Revivals {
-		// A published model keeps its verdicts, and can still be tuned elsewhere.
-		if len(d.catalogue(func(m *api.ModelRecord) bool { return m.Needs.Tuning.SameOn(c.Needs.Tuning, line) })) == 0 {
+		// A model that was published so keeps its verdicts, and can still be tuned elsewhere.
+		wasSo := func(m *api.ModelRecord) bool {
+			return m.Needs.Tuning.SameOn(c.Needs.Tuning, line) && (!m.Needs.RevivalsNoted || slices.Contains(m.Needs.Revivals, line))
+		}
+		if len(d.catalogue(wasSo)) == 0 {
 			return BadInput(`in model.json, the one threshold of %s would turn on a class that its plant sets to "never": `+
 				`name that class in the line's override, as {"CLASS": "never", "*": 0.5}`, line)
 		}
