@@ -99,7 +99,9 @@ func (n *node) sendRound(ctx context.Context, all guidances) (newAlarm bool) {
 		newAlarm = newAlarm || slices.ContainsFunc(g.Standing(), func(name string) bool { return !slices.Contains(before.Standing(), name) })
 		all[counts.Model] = g
 		n.counter(counts.Model).Follow(g)
-		n.regions.accept(counts.Model, g.Summary.Accepted)
+		if len(answers[i]) > 0 {
+			n.regions.accept(counts.Model, g.Summary.Accepted)
+		}
 	}
 	n.mu.Unlock()
 	if changed {

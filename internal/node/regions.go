@@ -39,7 +39,14 @@ type regions struct {
 
 	mu       sync.Mutex
 	usual    sizesByView
-	accepted map[fleet.ModelName]time.Time
+	accepted map[fleet.ModelName]acceptance
+}
+
+// acceptance is what the agents have said of when a person last accepted the line.
+type acceptance struct {
+	at time.Time
+	// heard is when they last said so, and openUntil is when it stops covering this node's own frames.
+	heard, openUntil time.Duration
 }
 
 // sizesByView has what is known under each viewKey.
@@ -61,7 +68,7 @@ func viewKey(model fleet.ModelName, view runtime.View) string {
 }
 
 func openRegions(path string) *regions {
-	r := &regions{path: path, now: clock.Now, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}}
+	r := &regions{path: path, now: clock.Now, usual: sizesByView{}, accepted: map[fleet.ModelName]acceptance{}}
 	if err := durable.Load(path, regionsFormat, &r.usual); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the usual sizes of frames, and will learn them again", "error", err)
 	}
@@ -103,8 +110,10 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View, all []runtime.
 		}
 	}
 	// A crop is right for only the sizes that it was made for, which a plant's people cannot vouch for.
-	if !crops {
-		known = known.after(r.accepted[model], now)
+	if accepted := r.accepted[model]; !crops {
+		if known = known.after(accepted.at); now < accepted.openUntil {
+			known.openUntil = accepted.openUntil
+		}
 	}
 	if view.Stated || known.takesAnySize(now) || known.learning() && known.admits(size, crops) {
 		known = known.with(size)
@@ -124,11 +133,19 @@ func (r *regions) set(key string, known usualSizes) {
 	}
 }
 
-// accept notes when a person last said that what the line shows is in order. The sizes that follow become usual too.
+// accept hears from the agents when a person last said that what the line shows is in order. The sizes that follow become usual too.
+// A new acceptance was given after their last answer, so it is timed from that: a node that was away then may now get a lost region.
 func (r *regions) accept(model fleet.ModelName, at time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.accepted[model] = at
+	known := r.accepted[model]
+	if at.After(known.at) {
+		if known.at = at; known.heard != 0 {
+			known.openUntil = known.heard + acceptanceLasts
+		}
+	}
+	known.heard = r.now()
+	r.accepted[model] = known
 }
 
 // adopt hears a line mate. What a line mate has settled replaces what this node has not, since its own first frames may be a
@@ -138,7 +155,7 @@ func (r *regions) adopt(_ fleet.NodeID, mate sizesByView) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for key, theirs := range mate {
-		own := r.usual[key].after(theirs.Accepted, r.now())
+		own := r.usual[key].after(theirs.Accepted)
 		if own.Accepted.After(theirs.Accepted) || own.settled() && (!theirs.settled() || !own.Adopted && (theirs.Cropped || !theirs.includes(own))) {
 			continue
 		}

@@ -210,11 +210,13 @@ func TestALaterCameraIsDoubtedUntilAPersonAcceptsTheLine(t *testing.T) {
 			t.Fatal("the new size is taken unseen")
 		}
 		// The first camera's node has learned again before the other has heard of the acceptance, or has had a frame.
+		later.accept("", time.Time{})
 		first.accept("", time.Unix(1, 0))
 		for range learningFrames {
 			_ = first.check("", wholeOf(20))
 		}
 		later.adopt("n1", first.known())
+		later.accept("", time.Unix(1, 0))
 		time.Sleep(time.Minute)
 		for range 2 * learningFrames {
 			if err := later.check("", wholeOf(32)); err != nil {
@@ -233,6 +235,7 @@ func TestAnOldAcceptanceTeachesAStandbyNoLostRegion(t *testing.T) {
 		first, standby, newcomer := taught(t, wholeOf, 20), taught(t, wholeOf), taught(t, wholeOf)
 		standby.adopt("n1", first.known())
 		for _, r := range []*regions{first, standby, newcomer} {
+			r.accept("", time.Time{})
 			r.accept("", time.Unix(1, 0))
 		}
 		for range learningFrames {
@@ -246,6 +249,28 @@ func TestAnOldAcceptanceTeachesAStandbyNoLostRegion(t *testing.T) {
 			t.Errorf("they know %v and %v", standby.known(), newcomer.known())
 		}
 	})
+}
+
+func TestANodeThatWasAwayAtAnAcceptanceLearnsNoLostRegion(t *testing.T) {
+	for story, ranMeanwhile := range map[string]bool{"it was off": false, "it was cut off": true} {
+		synctest.Test(t, func(t *testing.T) {
+			first, away := taught(t, wholeOf, 20), taught(t, wholeOf, 20)
+			if ranMeanwhile {
+				away.accept("", time.Time{})
+			}
+			first.accept("", time.Unix(1, 0))
+			for range learningFrames {
+				_ = first.check("", wholeOf(20))
+			}
+			time.Sleep(time.Hour)
+			away.accept("", time.Unix(1, 0))
+			_ = away.check("", wholeOf(256))
+			away.adopt("n1", first.known())
+			if away.check("", wholeOf(256)) == nil || away.check("", wholeOf(20)) != nil {
+				t.Errorf("%s, and knows %v", story, away.known())
+			}
+		})
+	}
 }
 
 // In both stories the line mate goes on getting usual frames, as it would beside a further camera.

@@ -46,7 +46,7 @@ type usualSizes struct {
 	// Cropped says that the model cuts a region out of them.
 	Cropped bool `json:"cropped,omitempty"`
 
-	// openUntil is when an acceptance stops covering the sizes that only this node gets.
+	// openUntil is when an acceptance stops covering the sizes that only this node gets. It is zero if it has covered no frame.
 	openUntil time.Duration
 }
 
@@ -56,15 +56,10 @@ func (u usualSizes) learning() bool { return u.Frames < learningFrames }
 func (u usualSizes) settled() bool { return u.Adopted || !u.learning() }
 
 // after begins to learn again if the acceptance is a new one.
-func (u usualSizes) after(accepted time.Time, now time.Duration) usualSizes {
-	if !accepted.After(u.Accepted) {
-		return u
+func (u usualSizes) after(accepted time.Time) usualSizes {
+	if accepted.After(u.Accepted) {
+		u.Frames, u.Adopted, u.Accepted, u.openUntil = 0, false, accepted, 0
 	}
-	// A node that knew no sizes has come since, so the person did not see its frames.
-	if u.settled() || !u.Accepted.IsZero() {
-		u.openUntil = now + acceptanceLasts
-	}
-	u.Frames, u.Adopted, u.Accepted = 0, false, accepted
 	return u
 }
 
