@@ -13,30 +13,65 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-func TestAPromotedVersionThatSlowsDownIsRestartedWhileItsFallbackJudges(t *testing.T) {
-	leak := filepath.Join(t.TempDir(), "leak")
-	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
+const (
+	leftSlowVersion = "restarting a good version"
+	// uncomparedGate leaves the promoted version without second opinions.
+	uncomparedGate = "gate: {min_soak: 1h, max_late_fraction: off, max_recall_drop: off, min_recall: 0.5}\n"
+)
+
+// slowedLine returns a line that has promoted v2 over the fallback, and whose leak has begun.
+func slowedLine(t *testing.T, fallback probe, leak, gate string) *probeLine {
+	t.Helper()
+	l := up(t, setup{fleet: onePlant, model: fallback.folder(t)}).probeLine()
 	stop := l.flow(plainFrame, 25*time.Millisecond)
 	l.publishProbe("v2", probe{Leak: leak})
-	l.start("v2", atOnce+neverPassingGate)
+	l.start("v2", atOnce+gate)
 	l.awaitVerdicts("v2")
 	l.promote("v2")
-
+	stop()
 	l.overloaded.Store(true)
 	must(t, os.WriteFile(leak, nil, 0o600))
-	for _, node := range bothNodes {
-		l.await(func() error {
-			if log := l.inPlant("p01", 0, "logs", node).stdout; !strings.Contains(log, "restarting a good version") {
-				return fmt.Errorf("%s has not left v2", node)
-			}
-			return nil
+	return l
+}
+
+func TestAPromotedVersionThatSlowsDownIsRestartedWhileItsFallbackJudges(t *testing.T) {
+	t.Parallel()
+	for name, gate := range map[string]string{"with second opinions": neverPassingGate, "without": uncomparedGate} {
+		t.Run(name, func(t *testing.T) {
+			l := slowedLine(t, probe{}, filepath.Join(t.TempDir(), "leak"), gate)
+			stop := l.flow(plainFrame, 25*time.Millisecond)
+			l.await(func() error {
+				if nodes := l.loggedAnywhere(leftSlowVersion); nodes < len(bothNodes) {
+					return fmt.Errorf("%d nodes have left v2", nodes)
+				}
+				return nil
+			})
+			l.awaitVerdicts("v2")
+			stop()
+			l.overloaded.Store(false)
+			l.flow(plainFrame, 25*time.Millisecond)
+			l.awaitMarks(false)
 		})
 	}
-	l.awaitVerdicts("v2")
-	stop()
-	l.overloaded.Store(false)
-	l.flow(plainFrame, 25*time.Millisecond)
-	l.awaitMarks(false)
+}
+
+func TestASlowVersionStaysIfItsFallbackWouldDoNoBetter(t *testing.T) {
+	t.Parallel()
+	for name, picky := range map[string]bool{"the machine is slow": false, "the fallback fails on the line's frames": true} {
+		t.Run(name, func(t *testing.T) {
+			leak := filepath.Join(t.TempDir(), "leak")
+			fallback := probe{Picky: true}
+			if !picky {
+				fallback = probe{Leak: leak}
+			}
+			l := slowedLine(t, fallback, leak, uncomparedGate)
+			l.flow(oldFrame, 25*time.Millisecond)
+			time.Sleep(20 * time.Second) // twice what a node waits
+			if nodes := l.loggedAnywhere(leftSlowVersion); nodes > 0 {
+				t.Errorf("%d nodes have left v2", nodes)
+			}
+		})
+	}
 }
 
 // killOrder returns the oom_score_adj of each of a node's runners, oldest first.

@@ -129,7 +129,7 @@ func (n *node) begin(j *job) error {
 	j.first = j.ask(n.slots[j.duty.Version])
 	n.scoring.gaps.inHand++
 	// Behind a reference, a second opinion would be late through no fault of its own.
-	if s := n.slots[j.duty.Second]; s != nil && s != n.scoring.slot && n.secondBytes+j.size() <= maxSecondBytes && share.admit(j.size()) {
+	if s := n.slots[n.secondFor(j)]; s != nil && s != n.scoring.slot && n.secondBytes+j.size() <= maxSecondBytes && share.admit(j.size()) {
 		n.secondBytes += j.size()
 		j.second = j.ask(s)
 		n.background.Go(func() { n.score(j, j.second) })
@@ -139,7 +139,7 @@ func (n *node) begin(j *job) error {
 
 // awaitSecond waits for the second opinion for as long as that leaves the verdict time to reach the station.
 func (n *node) awaitSecond(j *job) {
-	if j.second == nil || j.first.err != nil || j.second.ended() {
+	if j.duty.Second == "" || j.second == nil || j.first.err != nil || j.second.ended() {
 		return
 	}
 	n.mu.Lock()

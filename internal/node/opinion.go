@@ -158,6 +158,9 @@ func (n *node) settle(j *job, write func(part.Record)) {
 		n.secondBytes -= size
 		stream.share.done(size, j.late(j.first), !j.second.busy() && j.second.at < j.due())
 		stream.share.secondWasLate = j.late(j.second)
+		if j.second.slot.version == j.duty.Fallback {
+			stream.speeds.triedFallback(j.second.err)
+		}
 	}
 	for _, o := range j.opinions {
 		if o.crashedOnIt() {

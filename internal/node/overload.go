@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 )
 
@@ -18,7 +19,7 @@ const tooSlow = "it is too slow for the line's parts, which the version before i
 const (
 	// slowSpell is for how long a candidate must be too slow if no model runs beside it, which would show that the machine is.
 	slowSpell = 3 * time.Second
-	// goodSlowSpell is that for a good version. Its fallback may not have been timed lately, and its verdicts are then marked.
+	// goodSlowSpell is that for a good version. After slowSpell its fallback is given parts too, which shows whether it would do better.
 	goodSlowSpell = 10 * time.Second
 	// clearlySlower is a ratio of two models' times that noise does not explain, over about pairedParts parts.
 	clearlySlower, pairedParts = 1.1, 16
@@ -32,6 +33,8 @@ type speeds struct {
 	candidate, baseline time.Duration
 	// The serving version has been too slow from slowSince to lastSlow.
 	slowSince, lastSlow time.Duration
+	// fallbackJudged counts the parts that the fallback has judged in a row since slowSince.
+	fallbackJudged int
 	// owed is how many more parts the baseline would have judged in the overload up to lastLate, less those that have
 	// counted against the candidate.
 	owed     float64
@@ -58,11 +61,30 @@ func (s *speeds) candidateIsSlower() bool {
 
 // staysSlow notes that the serving version is too slow now, and reports whether that has lasted for the spell.
 func (s *speeds) staysSlow(now, spell time.Duration) bool {
-	if now > s.lastSlow+slowSpell/3 {
-		s.slowSince = now
+	if !s.slowFor(now, 0) {
+		s.slowSince, s.fallbackJudged = now, 0
 	}
 	s.lastSlow = now
-	return now >= s.slowSince+spell
+	return s.slowFor(now, spell)
+}
+
+func (s *speeds) slowFor(now, spell time.Duration) bool {
+	return now <= s.lastSlow+slowSpell/3 && now >= s.slowSince+spell
+}
+
+// triedFallback notes how the fallback has fared with a part that the serving version was given too.
+func (s *speeds) triedFallback(err error) {
+	if s.fallbackJudged++; err != nil {
+		s.fallbackJudged = 0
+	}
+}
+
+// secondFor returns the version that is to score the job's part too, or "". It needs n.mu.
+func (n *node) secondFor(j *job) plan.Version {
+	if j.duty.Newer == "" && n.stream(j.model).speeds.slowFor(clock.Now(), slowSpell) {
+		return j.duty.Fallback
+	}
+	return j.duty.Second
 }
 
 // rememberSpeed is for a model that is leaving memory. It needs n.mu.
@@ -114,13 +136,16 @@ func (n *node) giveUpIfTooSlow(j *job, late *opinion) bool {
 	return true
 }
 
-// leaveIfSlowedDown is giveUpIfTooSlow for a good version.
+// leaveIfSlowedDown is giveUpIfTooSlow for a good version. The fallback must have judged the line's present frames on the
+// machine as it is now, since it may be unable to read them, or be just as slow.
 func (n *node) leaveIfSlowedDown(j *job, serving, fallback *slot) bool {
-	now, w := clock.Now(), serving.model.Workload()
-	// A fallback that gives no second opinions has no rate of its own.
-	relieved := w.RelievedBy(runtime.Workload{Rate: w.Rate, PerPart: fallback.model.Workload().PerPart})
-	if !relieved || !n.lacksTimeOnAWholeLine(w) && !n.lineMatesServe(j, now) ||
-		!n.stream(j.model).speeds.staysSlow(now, goodSlowSpell) || !j.track.SlowedDown(now, serving.version) {
+	now, w, known := clock.Now(), serving.model.Workload(), &n.stream(j.model).speeds
+	if !w.Overloads(w.SteadyPerPart) || !n.lacksTimeOnAWholeLine(w) && !n.lineMatesServe(j, now) || !known.staysSlow(now, goodSlowSpell) {
+		return false
+	}
+	// The fallback gets only some of the parts, so its own rate says nothing.
+	relieved := known.fallbackJudged >= pairedParts && w.RelievedBy(runtime.Workload{Rate: w.Rate, PerPart: fallback.model.Workload().PerPart})
+	if !relieved || !j.track.SlowedDown(now, serving.version) {
 		return false
 	}
 	slog.Error("restarting a good version: "+tooSlow, "version", serving.version, "per_part", w.PerPart)
