@@ -13,25 +13,31 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
 var bothNodes = []string{"p01/l01/n1", "p01/l01/n2"}
 
-// restartInTurn restarts the line's nodes once both have saved the scores of so many first loads.
+// restartNode restarts a node once it has saved the scores of so many first loads.
+func (l *probeLine) restartNode(node string, loads int) {
+	l.t.Helper()
+	l.await(func() error {
+		saved, _ := os.ReadFile(filepath.Join(l.config(node).Identity, "own-scores.json"))
+		if strings.Count(string(saved), `"digest"`) < loads {
+			return fmt.Errorf("%s has saved %s", node, saved)
+		}
+		return nil
+	})
+	l.kill(node)
+	l.boot(node)
+	l.await(func() error { _, err := l.judgeAt(node, plainFrame); return err })
+}
+
 func (l *probeLine) restartInTurn(loads int) {
 	l.t.Helper()
 	for _, node := range bothNodes {
-		l.await(func() error {
-			saved, _ := os.ReadFile(filepath.Join(l.config(node).Identity, "own-scores.json"))
-			if strings.Count(string(saved), `"digest"`) < loads {
-				return fmt.Errorf("%s has saved %s", node, saved)
-			}
-			return nil
-		})
-		l.kill(node)
-		l.boot(node)
-		l.await(func() error { _, err := l.judgeAt(node, plainFrame); return err })
+		l.restartNode(node, loads)
 	}
 }
 
@@ -73,6 +79,74 @@ func TestALineWhoseRunnerHasChangedMarksItsVerdictsUntilAPersonAcceptsTheScores(
 	}
 	l.restartInTurn(0)
 	l.awaitMarks(false)
+}
+
+func TestANewVersionIsNotTrustedUnderARunnerThatHasMovedAnothersScores(t *testing.T) {
+	changed := filepath.Join(t.TempDir(), "changed")
+	l := up(t, setup{fleet: onePlant, model: probe{Changed: changed}.folder(t)}).probeLine()
+	must(t, os.WriteFile(changed, nil, 0o600))
+	l.restartInTurn(1)
+	stop := l.flow(plainFrame, 50*time.Millisecond)
+	l.publishProbe("v2", probe{Changed: changed})
+	l.start("v2", atOnce+neverPassingGate)
+	l.await(func() error {
+		for _, node := range bothNodes {
+			if v, err := l.judgeAt(node, defectFrame); err == nil && !v.Reject && !v.Reinspect {
+				t.Fatalf("a defect got %+v", v)
+			}
+		}
+		if l.loggedAnywhere("load failed") == 0 {
+			return errors.New("no node has refused v2")
+		}
+		return nil
+	})
+	l.awaitRollout("v2", api.Cancelled, 1)
+	stop()
+
+	// The nodes have not taken v2's wrong scores for its own.
+	must(t, os.Remove(changed))
+	l.restartInTurn(1)
+	l.flow(plainFrame, 50*time.Millisecond)
+	l.start("v2", atOnce+neverPassingGate)
+	l.awaitVerdicts("v2")
+	l.awaitMarks(false)
+}
+
+func TestHQHearsNoWordsOfARunnerThatHasMovedACandidatesScores(t *testing.T) {
+	const node = "p01/l01/n1"
+	changed := filepath.Join(t.TempDir(), "changed")
+	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
+	stop := l.flow(plainFrame, 50*time.Millisecond)
+	l.publishProbe("v2", probe{Changed: changed})
+	l.start("v2", atOnce+neverPassingGate)
+	l.awaitVerdicts("v2")
+	stop()
+	must(t, os.WriteFile(changed, nil, 0o600))
+	l.restartNode(node, 2)
+	l.awaitNode(node, func(n api.NodeDetail) bool { return n.Failure.Words != "" })
+	if shown := l.run("node", "show", node).says("has moved").stdout; strings.Contains(shown, probeVersion) || strings.Contains(shown, "0.25") {
+		t.Errorf("HQ shows what the runner said:\n%s", shown)
+	}
+	l.inPlant("p01", 0, "logs", node).says(probeVersion, "0.25")
+}
+
+// The baseline still runs under the old runner, and the candidate's first load has nothing to be compared with.
+func TestARunnerThatIsChangedWithoutARestartIsNoticedAtTheNextRollout(t *testing.T) {
+	changed := filepath.Join(t.TempDir(), "changed")
+	l := up(t, setup{fleet: onePlant, model: probe{Changed: changed}.folder(t)}).probeLine()
+	must(t, os.WriteFile(changed, nil, 0o600))
+	l.flow(plainFrame, 50*time.Millisecond)
+	l.publishProbe("v2", probe{Changed: changed})
+	l.start("v2", atOnce+neverPassingGate)
+	noticed := false
+	l.await(func() error {
+		noticed = l.loggedAnywhere("has moved scores") > 0
+		if v, err := l.judgeAt(bothNodes[0], plainFrame); !noticed && v.Version != "v2" {
+			return errors.Join(err, errors.New("v2 neither serves nor is refused"))
+		}
+		return nil
+	})
+	knownissue.Expect(t, noticed, "v2 serves under the changed runner, and the gate takes its misses for v2's own")
 }
 
 func TestOneLinesChangedRunnerWithdrawsNoVersion(t *testing.T) {

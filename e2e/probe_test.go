@@ -41,7 +41,7 @@ const (
 	deadlyFrame
 )
 
-const probeRunner = "kestrel-e2e-probe"
+const probeRunner, probeVersion = "kestrel-e2e-probe", "the probe, build 7"
 
 type probe struct {
 	// Takes is the time for a part, and Loads that for the load.
@@ -71,6 +71,7 @@ type probe struct {
 
 func init() {
 	if filepath.Base(os.Args[0]) == probeRunner {
+		runner.Version = probeVersion
 		_ = runner.Serve(loadProbe)
 		os.Exit(0)
 	}

@@ -136,7 +136,7 @@ func newNode(m *host.Machine) (*node, error) {
 	n.settled.L = &n.mu
 	n.images = images.New(filepath.Join(m.Config.Data, "held"), m.Room)
 	n.regions = openRegions(filepath.Join(m.Config.Data, regionsFile))
-	n.ownScores = &ownScores{path: filepath.Join(m.Config.Identity, ownScoresFile), listed: n.lists}
+	n.ownScores = openOwnScores(m.Config.Identity, n.lists)
 	n.scoring.settled = make(chan struct{}, 1)
 	err := n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
 	if err != nil {

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
@@ -47,30 +49,56 @@ type ownScores struct {
 	mu sync.Mutex
 	// unsaved lets a load go on while the disk is full or hangs, since a rollback may be waiting for it.
 	unsaved []firstLoad
+	// moved has the good versions whose latest load since the node's start gave other scores than their first.
+	moved map[plan.Digest]bool
 }
 
-// check says how a model's scores have moved since the first load of its files, or returns nil.
-func (o *ownScores) check(digest plan.Digest, model runtime.Model) (moved error) {
+func openOwnScores(identity string, listed func(plan.Digest) bool) *ownScores {
+	return &ownScores{path: filepath.Join(identity, ownScoresFile), listed: listed, moved: map[plan.Digest]bool{}}
+}
+
+// errScoresMoved is all that HQ hears, since the scores and the runner's version are the runner's own words.
+var errScoresMoved = errors.New("a changed runner or driver has moved the scores of this version, or of another on the node: " +
+	"undo the change, or see kestrel node forget-scores")
+
+// check says how a model's scores have moved since the first load of its files, or returns nil. A first load has nothing to be
+// compared with, so it counts as moved while a good version's has. Its scores would otherwise be taken as right.
+func (o *ownScores) check(load swap.Load, model runtime.Model) (moved error) {
 	scores, fixed := model.SampleScores()
 	if !fixed {
 		return nil
 	}
-	now := firstLoad{Digest: digest, Scores: scores}
+	now := firstLoad{Digest: load.Model.Digest, Scores: scores}
 	now.Runner, _ = runtime.RunnerOf(model)
 	known := o.all()
 	i := slices.IndexFunc(known, now.sameFiles)
+	if i < 0 && o.anyMoved() {
+		return errors.New("this is its first load here, and another version's scores have moved")
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	if i < 0 {
-		o.mu.Lock()
-		defer o.mu.Unlock()
 		o.unsaved = append(o.unsaved, now)
 		count, _ := o.added.Get()
 		o.added.Set(count + 1)
 		return nil
 	}
-	if first := known[i]; first.Scores.Differ(scores) {
-		return fmt.Errorf("its warm-up gives %s, and gave %s when this node first loaded it: a runner, library or driver has changed", now, first)
+	delete(o.moved, now.Digest)
+	if !known[i].Scores.Differ(scores) {
+		return nil
 	}
-	return nil
+	// A candidate will not load, so status would not show what keeps further versions out.
+	if !load.Candidate {
+		o.moved[now.Digest] = true
+	}
+	return fmt.Errorf("its warm-up gives %s, and gave %s when this node first loaded it", now, known[i])
+}
+
+func (o *ownScores) anyMoved() bool {
+	o.mu.Lock()
+	moved := slices.Collect(maps.Keys(o.moved))
+	o.mu.Unlock()
+	return slices.ContainsFunc(moved, o.listed)
 }
 
 func (f firstLoad) sameFiles(other firstLoad) bool { return f.Digest == other.Digest }

@@ -138,14 +138,15 @@ func (n *node) loadAndVerify(ctx context.Context, load swap.Load) (runtime.Model
 
 // compareWithFirstLoad refuses a candidate whose scores have moved. Any other version loads, since its line may have nothing else.
 func (n *node) compareWithFirstLoad(load swap.Load, model runtime.Model) (moved bool, _ error) {
-	difference := n.ownScores.check(load.Model.Digest, model)
-	switch {
-	case difference == nil:
+	difference := n.ownScores.check(load, model)
+	if difference == nil {
 		return false, nil
-	case load.Candidate:
-		return true, errors.Join(difference, model.Close())
 	}
-	slog.Error("this version's scores have moved, so all its verdicts are marked reinspect", "version", load.Version, "error", difference)
+	slog.Error("a changed runner, library or driver has moved scores, so this version gives no unmarked verdict", "version", load.Version, "error", difference)
+	if load.Candidate {
+		_ = model.Close() // the scores are the error that matters
+		return true, errScoresMoved
+	}
 	return true, nil
 }
 
