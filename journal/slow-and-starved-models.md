@@ -10,10 +10,10 @@ The rule that gives up a slow version applied only to candidates.
 | Option | Why, or why not |
 |---|---|
 | Let the fallback judge the parts that the version has no time for | It hides the overload, and gives one line's parts two versions for ever |
-| Give the version up, as with a candidate | A leak is mended by a new process. The line would be marked for a minute for nothing |
+| Give the version up, as with a candidate | A leak is mended by a new process. The line would run its older version for a minute for nothing |
 | **Count it as a crash** | Chosen. The fallback judges while the runner restarts. If it happens again the version rests, for one to eight minutes |
 
-The version must be overloaded for 10 s, with no line mate missing, while the fallback's last known time would do. A candidate gets 3 s or none. The longer wait is for a fallback that gives no second opinions, whose time may be days old: a machine that stutters should not restart a sound runner.
+The version must be overloaded for 10 s, with no line mate missing, while the fallback has time. A candidate gets 3 s or none. The longer wait lets the node try the fallback, and keeps a machine that stutters from restarting a sound runner.
 
 In the finder's case the model begins to slow 20 s after each load. Over 140 s, 253 of 5,600 parts got no verdict, and the last 2,400 were all in time. One run.
 
@@ -27,3 +27,15 @@ Every runner now starts with an `oom_score_adj` of 1000, and gets the node's own
 In the finder's case none of 627 parts went unjudged, after one kill. That case plays the kernel's rule with a script: **no run was under a real limit on memory.**
 
 We did not check free memory before a load, since a model's files say little of what it will take. Nor does a serving runner's death count against the version beside it: the kernel does not say why it killed, and with this order it no longer takes that one first.
+
+## What a tester found
+
+The first rule for a slow version went by the fallback's last known time. Without second opinions, that is the time of its warm-up. A model that had written none of the code broke it twice:
+
+- On a machine that slowed both versions alike, both nodes restarted a sound version, and the older one judged for nothing.
+- A fallback that took another input size took over, and refused every part until the slow version had loaded again.
+
+So after 3 s of overload the fallback is now given parts too, as many as would get a second opinion. No verdict waits for it, and no record has its opinion. It must judge 16 in a row, fast enough.
+That costs an overloaded machine one more model run for at least one part in sixteen.
+
+The manual also said that the fallback's verdicts are marked. They are not, as after any crash of a good version, and it no longer says so.
