@@ -41,12 +41,12 @@ func (l *probeLine) restartInTurn(loads int) {
 	}
 }
 
-func (l *probeLine) awaitMarks(want bool) {
+func (l *probeLine) awaitNoMarks() {
 	l.t.Helper()
 	l.await(func() (err error) {
 		for _, node := range bothNodes {
-			if v, failure := l.judgeAt(node, defectFrame); failure != nil || v.Reinspect != want {
-				err = errors.Join(err, fmt.Errorf("%s gave %+v, %v", node, v, failure))
+			if v, failure := l.judgeAt(node, defectFrame); failure != nil || v.Reinspect {
+				err = errors.Join(err, failure, fmt.Errorf("%s gave %+v", node, v))
 			}
 		}
 		return err
@@ -56,7 +56,7 @@ func (l *probeLine) awaitMarks(want bool) {
 func TestALineWhoseRunnerHasChangedMarksItsVerdictsUntilAPersonAcceptsTheScores(t *testing.T) {
 	changed := filepath.Join(t.TempDir(), "changed")
 	l := up(t, setup{fleet: onePlant, model: probe{Changed: changed}.folder(t)}).probeLine()
-	l.awaitMarks(false)
+	l.awaitNoMarks()
 	must(t, os.WriteFile(changed, nil, 0o600))
 	l.restartInTurn(1)
 	l.awaitWarning(health.ScoresMoved)
@@ -78,7 +78,7 @@ func TestALineWhoseRunnerHasChangedMarksItsVerdictsUntilAPersonAcceptsTheScores(
 		l.run("node", "forget-scores", "--config", l.process(node).Config).says("has forgotten", "Restart")
 	}
 	l.restartInTurn(0)
-	l.awaitMarks(false)
+	l.awaitNoMarks()
 }
 
 func TestANewVersionIsNotTrustedUnderARunnerThatHasMovedAnothersScores(t *testing.T) {
@@ -109,7 +109,7 @@ func TestANewVersionIsNotTrustedUnderARunnerThatHasMovedAnothersScores(t *testin
 	l.flow(plainFrame, 50*time.Millisecond)
 	l.start("v2", atOnce+neverPassingGate)
 	l.awaitVerdicts("v2")
-	l.awaitMarks(false)
+	l.awaitNoMarks()
 }
 
 func TestHQHearsNoWordsOfARunnerThatHasMovedACandidatesScores(t *testing.T) {
@@ -165,7 +165,7 @@ func TestOneLinesChangedRunnerWithdrawsNoVersion(t *testing.T) {
 			l.await(func() error {
 				v, err := l.judgeAt(node, plainFrame)
 				number, _ := strconv.Atoi(v.Part)
-				if log, _ := os.ReadFile(baselineLog); !strings.Contains(string(log), fmt.Sprintln([]byte{plainFrame, 1, byte(number >> 8), byte(number)})) {
+				if log, _ := os.ReadFile(baselineLog); !strings.Contains(string(log), fmt.Sprintf("%d\n", []byte{plainFrame, 1, byte(number >> 8), byte(number)})) {
 					return errors.Join(err, fmt.Errorf("%s gives no second opinion", node))
 				}
 				return nil
@@ -188,7 +188,7 @@ func TestOneLinesChangedRunnerWithdrawsNoVersion(t *testing.T) {
 	judgeAndLabel(false)
 	must(t, os.Remove(changed))
 	l.restartInTurn(2)
-	l.awaitMarks(false)
+	l.awaitNoMarks()
 	judgeAndLabel(true)
 
 	l.flow(plainFrame, 20*time.Millisecond)

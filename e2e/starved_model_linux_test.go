@@ -50,7 +50,7 @@ func TestAPromotedVersionThatSlowsDownIsRestartedWhileItsFallbackJudges(t *testi
 			stop()
 			l.overloaded.Store(false)
 			l.flow(plainFrame, 25*time.Millisecond)
-			l.awaitMarks(false)
+			l.awaitNoMarks()
 		})
 	}
 }
