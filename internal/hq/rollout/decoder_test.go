@@ -6,6 +6,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestNewFilesThatTakePicturesMustNameTheirDecoder(t *testing.T) {
@@ -35,4 +36,14 @@ func TestAPlantsNewNeverIsNotPublishedUnderALinesOldThreshold(t *testing.T) {
 	}
 	s = commit(t, s, PublishChecked{Publish: publish("old"), Needs: needs("on")})
 	says(t, s, PublishChecked{Publish: publish("v9"), Needs: needs("never", "p01/l01")}, ErrBadInput, "p01/l01 would turn on a class")
+}
+
+func TestAPlantsNewNeverIsNotPublishedOverAModelOfRelease5(t *testing.T) {
+	tuning := func(inPlant string) api.Tuning {
+		return api.Tuning{Base: plan.Digest{1}, Overrides: map[fleet.Scope]string{"p01": inPlant, "p01/l01": "a"}}
+	}
+	s := commit(t, founded(t, grid(1, 1)), PublishChecked{Publish: publish("old"), Needs: api.ModelNeeds{Tuning: tuning("on")}})
+	needs := api.ModelNeeds{Revivals: []fleet.LineID{"p01/l01"}, RevivalsNoted: true, Tuning: tuning("never")}
+	_, _, err := s.Enact(request(PublishChecked{Publish: publish("v9"), Needs: needs}))
+	knownissue.Expect(t, err != nil, "it is published, and the line still rejects for that class")
 }
