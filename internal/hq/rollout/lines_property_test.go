@@ -245,9 +245,9 @@ func (c *company) checkGood(before *State, command Command, line fleet.Line) {
 	case Rollback:
 		allowed = command.To == newestOf(good)
 	case ApplyFleet:
-		own := newestOf(c.s.usable(line.ID.Plant(), before.RetiredGood[""][line.ID]))
+		own := plan.Releases(c.s.usable(line.ID.Plant(), before.RetiredGood[""][line.ID]))
 		added := !before.Fleet.Has(fleet.Scope(line.ID))
-		allowed = len(left) == 0 && (command.Initial == newestOf(good) || added && (own == "" || own == newestOf(good)))
+		allowed = len(left) == 0 && (command.Initial == newestOf(good) || added && (len(own) == 0 || own.Head().Version == newestOf(good)))
 	}
 	if !allowed {
 		c.fail("%s has gone from %v to %v", line.ID, left, good)

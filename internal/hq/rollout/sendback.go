@@ -170,12 +170,8 @@ func (d *draft) checkSendingBack(r *Rollout, t *Targets) error {
 		return refused("a newer version has replaced %s on %s: to send lines back to %[1]s, start it with a --reason, or else list them under except",
 			v, prose.Some(back))
 	}
-	var replaced plan.Epoch
-	for line := range t.Lines {
-		replaced = max(replaced, d.Target(t.Model.On(line)).Since)
-	}
-	if d.entry.Reason != "" && d.startedFor(d.entry.Reason, v, replaced) {
-		return refused("a newer version has replaced %s on %s since it was started for this reason: to send lines back to %[1]s, give a new --reason, or else list them under except",
+	if d.entry.Reason != "" && d.startedFor(d.entry.Reason, v) {
+		return refused("a newer version has replaced %s on %s, and an earlier start gave this reason: to send lines back to %[1]s, give a new --reason, or else list them under except",
 			v, prose.Some(back))
 	}
 	if certain := d.Fleet.Cover(func(line fleet.LineID) bool { return t.Lines[line].Back }); len(certain) > 0 {

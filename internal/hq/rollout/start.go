@@ -77,7 +77,7 @@ func (d *draft) answerRepeat(old *Rollout, file Spec) bool {
 	if !old.Phase.Active() {
 		missing, offered := d.lacking(*old, file)
 		// An offer ends by itself, unless a freeze, a window or the line's references are in its way.
-		insists := file.Emergency || d.entry.Reason != "" && !d.startedFor(d.entry.Reason, old.Version, d.Epoch)
+		insists := file.Emergency || d.entry.Reason != "" && !d.startedFor(d.entry.Reason, old.Version)
 		if missing || len(offered) > 0 && insists {
 			return false
 		}
@@ -115,10 +115,10 @@ func (s *State) lacking(r Rollout, file Spec) (missing bool, offered []fleet.Lin
 	return missing, offered
 }
 
-// startedFor reports whether a start of the version's files had given that reason by an epoch. A job that runs again repeats it.
-func (s *State) startedFor(reason string, v plan.Version, by plan.Epoch) bool {
+// startedFor reports whether a start of the version's files has given that reason. A job that runs again repeats it.
+func (s *State) startedFor(reason string, v plan.Version) bool {
 	return slices.ContainsFunc(s.History, func(e *api.Entry) bool {
-		return e.Action == api.ActionStart && e.Reason == reason && e.Epoch <= by && s.SameFiles(e.Version, v)
+		return e.Action == api.ActionStart && e.Reason == reason && s.SameFiles(e.Version, v)
 	})
 }
 

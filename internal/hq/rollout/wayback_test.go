@@ -56,3 +56,13 @@ func TestARollbackEndsTheWaitOfALineThatItSendsToTheSameVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatRunsAgainRestartsNoCancelledWayBack(t *testing.T) {
+	back := start(t, "{version: v1, waves: [{on: p1/l1}, {on: p1}]}")
+	s := says(t, shipWithout(t, founded(t, grid(1, 2)), "v2"), back, nil, "back from a newer version")
+	for _, end := range []Command{Cancel{"v1"}, judgement(s, "v1", gate.RollBack)} {
+		ended := commit(t, s, end)
+		says(t, ended, back, ErrRefused, "give a new --reason")
+		wantServes(t, commit(t, ended, back), "v1", "p1/l1")
+	}
+}
