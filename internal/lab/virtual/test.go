@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// childVariable is set in a process that runs one test in virtual time.
+	// childVariable is set in a process that runs one test in virtual time. It names the folder for that test's files.
 	childVariable = "KESTREL_VIRTUAL_TEST"
 	// memoryDisk spares the real disk the syncs of hours, if it has room for all the tests that run at once.
 	memoryDisk, memoryDiskRoom = "/dev/shm", 8 << 30
@@ -74,7 +74,7 @@ func runChild(name string) (string, error) {
 	// It has no real deadline, so it yields to the labs that have.
 	cmd := exec.Command("nice", "-n", "5", binary, "-test.v", "-test.run=^"+name+"$")
 	// Without a PATH, nodes find no runner to start. More threads would only spin, since little happens at one instant.
-	cmd.Env = append(os.Environ(), childVariable+"=1", model.LabVariable+"=1", "TMPDIR="+dir, "PATH=", "GOMAXPROCS=1", "GOGC=400", "GODEBUG=tracebacklabels=1")
+	cmd.Env = append(os.Environ(), childVariable+"="+dir, model.LabVariable+"=1", "TMPDIR="+dir, "PATH=", "GOMAXPROCS=1", "GOGC=400", "GODEBUG=tracebacklabels=1")
 	// A machine in virtual time has the pid 0, and a signal to that goes to the sender's whole group.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	output, err := cmd.CombinedOutput()

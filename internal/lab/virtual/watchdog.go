@@ -39,6 +39,7 @@ func (w *watchdog) watch() {
 		work := cpuTime()
 		switch now := w.seconds.Load(); {
 		case os.Getppid() != parent:
+			_ = os.RemoveAll(os.Getenv(childVariable)) // nobody else will, and it may be in memory
 			os.Exit(1)
 		case work > workLimit:
 			fail(fmt.Sprintf("The test has not ended after %d s of virtual time. It waits here:", now), "testing.testingSynctestTest")
