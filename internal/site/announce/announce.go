@@ -85,6 +85,15 @@ func (l *Lists) Answered(p api.Prepare) {
 	}
 }
 
+// FollowsWithin reports whether the line had another announcement at most that long before this one.
+func (l *Lists) FollowsWithin(p api.Prepare, gap time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	list := l.lines[p.Line]
+	i := slices.IndexFunc(list, func(e entry) bool { return e.is(p) })
+	return i > 0 && list[i].at-list[i-1].at <= gap
+}
+
 // Nodes returns those that are to prepare, or why they cannot.
 func (l *Lists) Nodes(now time.Duration, p api.Prepare) ([]fleet.Node, error) {
 	l.mu.Lock()

@@ -124,11 +124,18 @@ func (s *session) forget(p *preparation) {
 }
 
 // hearReadiness leaves the last word on an announcement to the agent that has it first.
-func (s *session) hearReadiness(r Readiness) {
+func (s *session) hearReadiness(ctx context.Context, r Readiness) {
 	i := slices.IndexFunc(s.preparations, func(p *preparation) bool { return p.sameCommand(r) })
-	if i >= 0 && r.State != api.PrepareLoading && r.Agent != s.Self.ID {
-		s.preparations[i].cancel()
-		s.forget(s.preparations[i])
+	if i < 0 || r.State == api.PrepareLoading || r.Agent == s.Self.ID {
+		return
+	}
+	p := s.preparations[i]
+	p.cancel()
+	s.forget(p)
+	// Without ids, nodes cannot tell that two agents mean the same announcement. If this one is behind, it may have made the
+	// one before look new, so they must get this one from it too.
+	if r.ID == "" && s.Announcements.FollowsWithin(p.noted, heartbeat) {
+		s.workers.Go(func() { _, _ = s.Prepare(ctx, p.noted) }) // it has its answer
 	}
 }
 

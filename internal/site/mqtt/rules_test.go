@@ -18,6 +18,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/site/announce"
 )
 
@@ -374,6 +375,34 @@ func TestALinesAnnouncementsArePassedOnInTheBrokersOrder(t *testing.T) {
 		close(all)
 		if s.workers.Wait(); calls != len(sent) {
 			t.Errorf("%d were passed on", calls)
+		}
+	})
+}
+
+func TestAnAgentThatIsBehindPassesOnACorrectionThatTheOtherHasAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, known := newPlant(t).agents[0], []string{}
+		s.Prepare = func(ctx context.Context, p api.Prepare) (api.Preparation, error) {
+			if clock.Sleep(ctx, time.Millisecond) {
+				known = listed(s, p)
+			}
+			return api.Preparation{}, ctx.Err()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		for _, name := range []fleet.ModelName{"wrong", "right"} {
+			s.mu.Lock()
+			s.hearCommand(ctx, s.looked, testLine, fmt.Appendf(nil, `{"models": [%q]}`, name))
+			s.mu.Unlock()
+			if name == "wrong" { // it has reached the nodes, under an id that only this agent knows
+				time.Sleep(2 * time.Millisecond)
+			}
+			s.mu.Lock()
+			s.hearReadiness(ctx, Readiness{Line: testLine, Models: []fleet.ModelName{name}, State: api.PrepareReady, Agent: "p01/site/2"})
+			s.mu.Unlock()
+		}
+		if s.workers.Wait(); !slices.Equal(known, []string{"wrong", "right"}) {
+			t.Errorf("the nodes have had %q from this agent", known)
 		}
 	})
 }

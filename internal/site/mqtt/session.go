@@ -265,7 +265,7 @@ func (s *session) receive(ctx context.Context, packet *paho.Publish) {
 		s.hearCommand(ctx, now, line, packet.Payload)
 	case "lines/+/preparation":
 		if !packet.Retain {
-			s.hearReadiness(decode[Readiness](packet.Payload))
+			s.hearReadiness(ctx, decode[Readiness](packet.Payload))
 		}
 	}
 }
