@@ -60,6 +60,17 @@ func TestWithoutAnIDTheSameNamesAreARepeatUntilTheyAreAnswered(t *testing.T) {
 	s.send("", "a", "[b] 2s [a] 0s")
 }
 
+func TestALinesListHasNoOtherLinesAnnouncements(t *testing.T) {
+	lists, names := &Lists{}, []fleet.ModelName{"top"}
+	lists.SetPlan(&plan.Plan{Lines: []plan.Line{{Line: fleet.Line{ID: line, Models: names}}, {Line: fleet.Line{ID: "p01/other", Models: names}}}})
+	for _, id := range []fleet.LineID{line, "p01/other"} {
+		p, err := lists.Note(time.Hour, api.Prepare{Line: id, Models: names, ID: string(id)})
+		if got := lists.Request(time.Hour, p, fleet.Node{}).Announcements; err != nil || len(got) != 1 {
+			t.Errorf("%s gets %v, %v", id, got, err)
+		}
+	}
+}
+
 func TestARefusedAnnouncementDisplacesNothing(t *testing.T) {
 	s := newSender(t)
 	for _, models := range [][]fleet.ModelName{nil, {"b", "typo"}, {"a", "b", "c"}} {
