@@ -104,7 +104,24 @@ func (w *Watcher) hearing(line fleet.LineID) *hearing {
 
 // knows needs w.mu.
 func (w *Watcher) knows(line fleet.LineID, now time.Duration) bool {
-	return now < w.hearing(line).knownUntil
+	return now < w.hearing(line).knownUntil && !w.wasFrozen(now)
+}
+
+// noteRunning is called every second. What an agent knew before a freeze lapses, since an alarm can have come out meanwhile.
+func (w *Watcher) noteRunning(now time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.wasFrozen(now) {
+		for _, h := range w.hearings {
+			h.knownUntil = min(h.knownUntil, now)
+		}
+	}
+	w.ran = now
+}
+
+// wasFrozen needs w.mu.
+func (w *Watcher) wasFrozen(now time.Duration) bool {
+	return w.ran > 0 && now-w.ran > time.Second+linewatch.CountEvery
 }
 
 // unknown needs w.mu.
@@ -125,7 +142,7 @@ func (w *Watcher) serveKnown(context.Context, pki.Name, struct{}) (lines []known
 	defer w.mu.Unlock()
 	now := clock.Now()
 	for line, h := range w.hearings {
-		if now < h.knownUntil {
+		if w.knows(line, now) {
 			lines = append(lines, knownLine{line, h.knownUntil - now})
 		}
 	}

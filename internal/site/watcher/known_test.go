@@ -116,6 +116,17 @@ func TestAFailedChallengeIsAnsweredOnceANodeHasItsAlarmOrSaysThatNoneHas(t *test
 	}
 }
 
+func TestAnAgentThatWasFrozenKnowsNoLineUntilItHearsItAgain(t *testing.T) {
+	w, thawed := openIn(t, t.TempDir()), clock.Now()+6*time.Second
+	nodeCalls(t, w, linewatch.Guidance{})
+	w.noteRunning(thawed - 6*time.Second)
+	before := w.Report(thawed).Unknown
+	w.noteRunning(thawed)
+	if after := w.Report(thawed).Unknown; len(before) != 1 || len(after) != 1 {
+		t.Errorf("the unknown lines are %v at the thaw, and %v once the agent has noticed it", before, after)
+	}
+}
+
 func TestAnAgentRecallsHQsAlarmsUntilItHasHeardEveryNode(t *testing.T) {
 	w, failed := openIn(t, t.TempDir()), []health.Alarm{{TrackID: lathe, Sign: health.ChallengeFailed}}
 	w.SetPlan(&plan.Plan{Lines: []plan.Line{{Line: fleet.Line{ID: lathe.Line, Nodes: []fleet.Node{{ID: "p01/lathe/n1"}, {ID: "p01/lathe/n2", Maintenance: true}}}}}})

@@ -54,6 +54,8 @@ type Watcher struct {
 	hearings map[fleet.LineID]*hearing
 	// sharedUntil is for how long the agent counts as having all that another has.
 	sharedUntil time.Duration
+	// ran is when the agent last saw itself run. It is zero before Run.
+	ran time.Duration
 }
 
 type track struct {
@@ -105,6 +107,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		}
 	})
 	for clock.Sleep(ctx, time.Second) {
+		w.noteRunning(clock.Now())
 		w.weigh(clock.Now())
 	}
 }
