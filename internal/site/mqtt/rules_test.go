@@ -341,6 +341,17 @@ func TestCommandsAsPLCsWriteThem(t *testing.T) {
 	}
 }
 
+func TestAnAgentThatWasFrozenPublishesNoStatusFromBeforeThat(t *testing.T) {
+	s, thawed := newPlant(t).agents[0], 2*time.Hour
+	s.lines, s.looked = []Status{serving()}, thawed-6*time.Second
+	if due := s.dueStatuses(thawed, time.Now()); len(due) > 0 {
+		t.Errorf("it publishes %+v", due[0].payload)
+	}
+	if s.looked = thawed; len(s.dueStatuses(thawed, time.Now())) != 1 {
+		t.Error("it publishes nothing after a new look")
+	}
+}
+
 func TestAnAgentThatWasFrozenTakesNoCommandThatHasWaited(t *testing.T) {
 	s := newPlant(t).agents[0]
 	for _, s.looked = range []time.Duration{time.Minute, time.Hour} {

@@ -187,6 +187,9 @@ func (s *session) hearStatus(now time.Duration, line fleet.LineID, status Status
 // dueStatuses leaves a line to the agent that last spoke for it, so that subscribers hear each change once and in order.
 // The other takes over when that one has gone, or knows less.
 func (s *session) dueStatuses(now time.Duration, wall time.Time) (due []message) {
+	if s.looked > 0 && now-s.looked > time.Second { // it has been frozen, and its next look may show an alarm
+		return nil
+	}
 	for _, mine := range s.lines {
 		mine.Agent, mine.Time = s.Self.ID, wall
 		held := s.statuses[mine.Line]
