@@ -23,5 +23,23 @@ The first draft let a dead agent's last report overrule the living one for as lo
 
 **Cost.** With one agent, a failed challenge's answer and alarm come up to 3 s later. After an agent's start with the other dead, `ok` comes up to 3 s later, or about 12 s beside a dead node.
 
-**What stays.** If the only agent that had an alarm is dead, and so is every node that had it, no machine in the plant knows of it, and a node that missed it ends it.
+**What stayed at first.** If the only agent that had an alarm is dead, and so is every node that had it, no machine in the plant knows of it, and a node that missed it ends it.
 An agent that is frozen for under 10 s believes its old alarms until the next call. If an agent restarts before HQ has heard of an alarm's end, HQ keeps that alarm until the line runs again.
+
+## What a tester found
+
+A model that had written none of this tried it on real processes. All three cases above showed, and are mended.
+
+- **Two cabinets, each with an agent and a node, were down in turn.** MQTT said `ok` after 10 s, and HQ dropped the alarm that it had saved. So one machine did know. An agent now vouches for a line only if it has heard the other agent or every node, in maintenance or not, within 10 s. Otherwise HQ keeps the line's alarms, and the agent shows those from HQ's answers. It never reports them back, or neither side could end one.
+- **An alarm was accepted during a cut, with its line off, and the agents restarted.** HQ kept it, while `accept` answered "no alarm". The agent now shows it, and a second acceptance ends it. An end is repeated only until HQ's answer lacks the alarm, so that it cannot end a later one under a new leader.
+- **An agent that had been frozen for 6 s** published `ok` for 0.3 s over the other's alarm. What it knows now lapses with a pause of over 4 s. That alone changed nothing: the publisher also sent the status that it had read before the freeze, and now reads again first.
+
+Reading found two more: HQ kept the alarm of a model that an idle line no longer listed, and a line that only the other agent heard lapsed before each question.
+
+Two other rules were reasoned through. Withholding `ok` while a cabinet is down may stop a sound line for days. Ending an alarm only by a witnessed end leaves a false one after a cut with a power failure.
+
+**Cost.** One small call between the agents every 2 s. With a cabinet down, an alarm whose end neither HQ nor the running agent has seen must be accepted again.
+
+**What held.** A failed challenge beside a frozen or split agent, and an alarm through an upgrade of HQ and of one agent, beside nodes of release 5.
+
+**What stays.** A plant that cannot reach HQ has no such witness. Spares with empty disks count as heard. A cut between an agent and its line still takes 10 s to show.

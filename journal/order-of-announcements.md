@@ -23,3 +23,12 @@ These were reasoned through, and only the rule above was built.
 It rests on one agent's list, so there a repeat that reaches only a restarted agent still counts as new after 8 s.
 
 **Cost.** One more round trip on the LAN for each call. A sender that returns to a product under the same id, within ten minutes, is refused and told to use a new one.
+
+## What a tester found
+
+A model that had written none of this sent MQTT announcements without ids, on real processes.
+
+**A correction was undone after its `ready`,** in 1 of 42 rounds with an agent frozen for 2 s, and once beside a node of release 5. Each agent makes its own id for such a message. The thawed one can pass on the wrong announcement as new, and then drop the correction because the other has answered it. A unit test shows that order, but the two real runs were not traced.
+An agent now passes on an answered announcement without an id once, if another came within the 10 s before it. Doing that for every one would undo a correction that was given by command meanwhile.
+
+**What held.** A correction by command beside a frozen agent, and a burst of 131 with ids. Without ids, a return to a displaced product is refused until its first announcement has been answered, which takes about 8 s. Release 5 refused the right product in 4 of 6 rounds without ids, and this release in none of the same 6. With one of its agents or nodes left, the burst ended wrongly too.

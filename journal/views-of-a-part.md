@@ -23,3 +23,15 @@ These were reasoned through, and only the rule above was built.
 
 **Cost, and what stays.** The setting needs level 1. On carriers with several cameras, each view still counts as a part, as status says. Only ids of their own end that.
 With a dead camera, two runs within 30 s can make up one part's views. The setting applies as records are counted, so a rebuilt index counts old records by today's setting.
+
+## What a tester found
+
+A model that had written none of this tried it on real processes.
+
+- **`views: 1` alone turned the search for laps off.** That is the setting which a challenge's refusal asks for. Six laps of 40 carriers then gave no warning, and in a unit test labels without a time were taken for five laps at once. The setting now only raises the number of views that is usual.
+- **Without the setting, a line that was really being filled passed a miss,** and that ended a standing alarm. The first test took each carrier off after three laps, which does look like three cameras. Carriers that stay on keep coming at one pace, so only a run that a longer pause has ended now shows the cameras. That challenge is refused, and the sound ones in the tests still pass.
+- **An agent that was cut off from the nodes, or had just started,** answered that the line had no verdict on the part. It now names the silent node, and the command asks the other agent.
+
+**What held.** Eight bad values of the setting, a change of it on a running lab, and the refusal of a good part past a dead camera.
+
+**What stays.** Carriers that leave after a few laps, or all pause during the filling, can still pass on an assumption. Refusing every such pass would leave a line with a distant camera without challenges until level 1.
