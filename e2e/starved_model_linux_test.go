@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"kestrel/internal/health"
 )
 
 const (
@@ -20,17 +22,17 @@ const (
 )
 
 // slowedLine returns a line that has promoted v2 over the fallback, and whose leak has begun.
-func slowedLine(t *testing.T, fallback probe, leak, gate string) *probeLine {
+func slowedLine(t *testing.T, fallback, leaking probe, gate string) *probeLine {
 	t.Helper()
 	l := up(t, setup{fleet: onePlant, model: fallback.folder(t)}).probeLine()
 	stop := l.flow(plainFrame, 25*time.Millisecond)
-	l.publishProbe("v2", probe{Leak: leak})
+	l.publishProbe("v2", leaking)
 	l.start("v2", atOnce+gate)
 	l.awaitVerdicts("v2")
 	l.promote("v2")
 	stop()
 	l.overloaded.Store(true)
-	must(t, os.WriteFile(leak, nil, 0o600))
+	must(t, os.WriteFile(leaking.Leak, nil, 0o600))
 	return l
 }
 
@@ -38,7 +40,7 @@ func TestAPromotedVersionThatSlowsDownIsRestartedWhileItsFallbackJudges(t *testi
 	t.Parallel()
 	for name, gate := range map[string]string{"with second opinions": neverPassingGate, "without": uncomparedGate} {
 		t.Run(name, func(t *testing.T) {
-			l := slowedLine(t, probe{}, filepath.Join(t.TempDir(), "leak"), gate)
+			l := slowedLine(t, probe{}, probe{Leak: filepath.Join(t.TempDir(), "leak")}, gate)
 			stop := l.flow(plainFrame, 25*time.Millisecond)
 			l.await(func() error {
 				if nodes := l.loggedAnywhere(leftSlowVersion); nodes < len(bothNodes) {
@@ -55,6 +57,24 @@ func TestAPromotedVersionThatSlowsDownIsRestartedWhileItsFallbackJudges(t *testi
 	}
 }
 
+func TestTheFallbackOfASlowVersionMarksItsVerdicts(t *testing.T) {
+	dir := t.TempDir()
+	leak, gate := filepath.Join(dir, "leak"), filepath.Join(dir, "gate")
+	l := slowedLine(t, probe{MissesEvery: 1}, probe{Leak: leak, Gate: gate}, uncomparedGate)
+	must(t, os.WriteFile(gate, nil, 0o600))
+	l.flow(plainFrame, 25*time.Millisecond)
+	l.awaitVerdicts("v1")
+	for _, node := range bothNodes {
+		if v, err := l.judgeAt(node, defectFrame); err != nil || !v.Reinspect {
+			t.Errorf("%s gave a defect %+v, %v", node, v, err)
+		}
+	}
+	l.awaitWarning(health.StandIn)
+	must(t, os.Remove(gate))
+	l.awaitVerdicts("v2")
+	l.awaitNoMarks()
+}
+
 func TestASlowVersionStaysIfItsFallbackWouldDoNoBetter(t *testing.T) {
 	t.Parallel()
 	for name, picky := range map[string]bool{"the machine is slow": false, "the fallback fails on the line's frames": true} {
@@ -64,7 +84,7 @@ func TestASlowVersionStaysIfItsFallbackWouldDoNoBetter(t *testing.T) {
 			if !picky {
 				fallback = probe{Leak: leak}
 			}
-			l := slowedLine(t, fallback, leak, uncomparedGate)
+			l := slowedLine(t, fallback, probe{Leak: leak}, uncomparedGate)
 			l.flow(oldFrame, 25*time.Millisecond)
 			time.Sleep(20 * time.Second) // twice what a node waits
 			if nodes := l.loggedAnywhere(leftSlowVersion); nodes > 0 {

@@ -10,7 +10,7 @@ The rule that gives up a slow version applied only to candidates.
 | Option | Why, or why not |
 |---|---|
 | Let the fallback judge the parts that the version has no time for | It hides the overload, and gives one line's parts two versions for ever |
-| Give the version up, as with a candidate | A leak is mended by a new process. The line would run its older version for a minute for nothing |
+| Give the version up, as with a candidate | A leak is mended by a new process. The line would be marked for a minute for nothing |
 | **Count it as a crash** | Chosen. The fallback judges while the runner restarts. If it happens again the version rests, for one to eight minutes |
 
 The version must be overloaded for 10 s, with no line mate missing, while the fallback has time. A candidate gets 3 s or none. The longer wait lets the node try the fallback, and keeps a machine that stutters from restarting a sound runner.
@@ -38,4 +38,6 @@ The first rule for a slow version went by the fallback's last known time. Withou
 So after 3 s of overload the fallback is now given parts too, as many as would get a second opinion. No verdict waits for it, and no record has its opinion. It must judge 16 in a row, fast enough.
 That costs an overloaded machine one more model run for at least one part in sixteen.
 
-The manual also said that the fallback's verdicts are marked. They are not, as after any crash of a good version, and it no longer says so.
+The manual also said that the fallback's verdicts are marked, and they were not, as after any crash of a good version. The tester first corrected the manual, which was the wrong end.
+An older case then showed the harm: on a line that had outgrown its version, the fallback passed 721 of 956 defective parts unmarked, where release 5 passed none. A slow version now counts as given up on the line's parts, which marks them.
+So a line that is only a little too fast for its version has all its parts marked for minutes, where release 5 left a few unjudged.

@@ -23,7 +23,7 @@ var impairmentWords = map[Impairment]string{
 	LineMatesDisagree: "the model gives the same inputs other scores than on a line mate, so nodes without a majority mark their verdicts reinspect: compare their processors, GPUs and runners",
 	ScoresMoved:       "a changed runner or driver gives a version other scores than before, so its verdicts are marked reinspect and the gate leaves out those parts: undo the change, or see kestrel node forget-scores",
 	LateVerdicts:      "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
-	StandIn:           "all verdicts are marked reinspect, because another version stands in: the node's release fails on the line's parts, or neither it nor its baseline runs there",
+	StandIn:           "all verdicts are marked reinspect, because another version stands in: the node's release fails on the line's parts or is too slow for them, or neither it nor its baseline runs there",
 	UnconfirmedPlan:   "all verdicts are marked reinspect, because too few machines have answered since the node's start to rule out a missed rollback: bring back the link or both agents, or see kestrel plant start-node",
 	UnknownNames:      "many parts get no verdict, because they name a model that the line does not list: correct the station, or the fleet file",
 }

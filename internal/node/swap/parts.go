@@ -205,13 +205,18 @@ func (t *Track) failedOnPart(now time.Duration, v plan.Version) bool {
 // giveUpOnParts takes the serving version for failed. That was no chance, so it rests at once.
 func (t *Track) giveUpOnParts(now time.Duration) {
 	t.parts.version, t.parts.givenUp = "", t.serving
-	t.forgetGivenUp(func(v plan.Version) bool { return v == t.serving || t.newestPlace(v).Since == 0 })
-	t.history.GivenUp = append(t.history.GivenUp, t.serving)
+	t.noteGivenUp()
 	t.fail(now, t.serving)
 }
 
-// standsInOnParts reports whether the serving version does so only because a newer good one failed on the line's parts.
-// It may be blind to what that one failed on.
+// noteGivenUp has an older version's verdicts marked until the serving one judges again.
+func (t *Track) noteGivenUp() {
+	t.forgetGivenUp(func(v plan.Version) bool { return v == t.serving || t.newestPlace(v).Since == 0 })
+	t.history.GivenUp = append(t.history.GivenUp, t.serving)
+}
+
+// standsInOnParts reports whether the serving version does so only because a newer good one failed on the line's parts,
+// or had no time for them. It may be blind to what that one would have found.
 func (t *Track) standsInOnParts() bool {
 	return slices.ContainsFunc(t.history.GivenUp, func(v plan.Version) bool {
 		r := t.fence().Place(plan.Release{Version: v})

@@ -51,6 +51,7 @@ func (t *Track) SlowedDown(now time.Duration, v plan.Version) bool {
 	if v != t.serving || t.onCandidate() || !t.isLoaded(v) {
 		return false
 	}
+	t.noteGivenUp()
 	t.Crashed(now, v)
 	return true
 }
