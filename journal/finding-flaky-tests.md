@@ -130,3 +130,9 @@ The test now waits until `plant find` shows a disagreement on top of the queue, 
 ## The corrected checks of the random commands
 
 A model that had not written them found the corrections right. The old and new checks caught the same four of its five mutants. It read one looseness, which is left: a deleted version that a line could once spare also passes later as that line's candidate.
+
+## A restore that took slow replicas for absent ones
+
+`TestAnHQThatHasLostChangesReplacesNoBackup` failed once on starved cores: the restore had "no answer from hq/2 and hq/3". A restore asks silent replicas again, and knew silence by the 2 s that it lasts.
+But a replica first calls back to check its caller, and refuses if that takes 1 s. So slowness came back as a quick refusal, and the restore gave up. It now asks again after either.
+Eight runs on two cores did not show it. `TestSeedAsksAgainIfAReplicaWasTooSlowToCallBack` gives the same message without the fix; that this was the failed run's cause is inferred.

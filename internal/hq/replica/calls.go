@@ -27,6 +27,8 @@ const (
 const (
 	// silenceLimit is how long a connection may make no progress before it is dropped.
 	silenceLimit = 2 * time.Second
+	// callBackLimit is for a call that checks who has called, and so must end well within that one.
+	callBackLimit = silenceLimit / 2
 	// transferSilenceLimit is the same for a call that carries a log, and may first wait for a commit.
 	transferSilenceLimit = 5 * time.Second
 )

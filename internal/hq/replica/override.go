@@ -122,7 +122,8 @@ func (r *Replica) pauseMajority(ctx context.Context, id uint64) []report {
 	for began := time.Now(); ; {
 		asked := time.Now()
 		reports, _ := r.survey(ctx, silenceLimit, pause{id, r.tuning.pause})
-		someSilent := time.Since(asked) >= silenceLimit
+		// A replica whose call back timed out refuses, and that too may only mean slow.
+		someSilent := time.Since(asked) >= callBackLimit
 		if len(reports) >= majority(r.size()) || !someSilent || time.Since(began) > r.tuning.pause/2 {
 			return reports
 		}

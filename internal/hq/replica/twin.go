@@ -19,7 +19,7 @@ func (r *Replica) checkCaller(ctx context.Context, from int, in reportRequest) e
 	if known && !overrides {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, silenceLimit/2)
+	ctx, cancel := context.WithTimeout(ctx, callBackLimit)
 	defer cancel()
 	back := reportRequest{Nonce: r.nonce, To: from, Size: r.size(), CallsBack: true}
 	answer, err := call[report](ctx, r, from, reportPath, back, silenceLimit)
