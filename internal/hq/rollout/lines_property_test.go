@@ -191,6 +191,7 @@ func (c *company) do(command Command) {
 	}
 	// Only a line with no version at all may tell a repeated rollback from the first.
 	if back, isRollback := command.(Rollback); isRollback {
+		c.checkInTwoSteps(before, back)
 		c.do(pick[Command](c, start(c, "version: v3\nwaves: [{on: p1/l1}]"), c.publish("v1")))
 		if r := c.s.Rollouts["v3"]; r != nil && r.Phase.Active() {
 			c.do(judgement(c.s, "v3", gate.Advance))
@@ -200,6 +201,20 @@ func (c *company) do(command Command) {
 			if !c.s.NoGoodVersion(fleet.TrackID{Line: line}) && !c.s.marks(fleet.TrackID{Line: line}) && !slices.Equal(good, again.Good[""][line]) {
 				c.fail("a repeat of %+v moves %s", back, line)
 			}
+		}
+	}
+}
+
+// checkInTwoSteps wants the rollback that has just been made to move the same lines if a plain one comes first.
+func (c *company) checkInTwoSteps(before *State, back Rollback) {
+	if back.To == "" || before.IsWithdrawn(back.Version) {
+		return
+	}
+	inTwo := commit(c, before, Rollback{Version: back.Version, WithoutFallback: true}, back)
+	for line := range c.s.Fleet.Lines(fleet.Everything) {
+		track := fleet.TrackID{Line: line.ID}
+		if want, got := c.s.serves(track), inTwo.serves(track); got != want {
+			c.fail("%+v leaves %s on %s, but after a plain rollback on %s", back, line.ID, want, got)
 		}
 	}
 }

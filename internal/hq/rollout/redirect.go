@@ -42,26 +42,34 @@ func (s *State) leftTrial(v plan.Version) func(fleet.LineID) bool {
 	}
 }
 
-// endedTrial is leftTrial for a rollout that the version's rollback has ended, so that --to moves the same lines after a plain
-// rollback as in its place. A later fleet file may have added lines to the scopes that the rollout reached, so none counts then.
+// onTrial returns a test for the lines that the version's running rollout has reached.
+func onTrial(s *State, v plan.Version) func(fleet.LineID) bool {
+	return func(line fleet.LineID) bool {
+		r, place := s.Occupant(s.NameOf(v).On(line))
+		return r != nil && r.Version == v && place.First <= r.WaveIn(line.Plant())
+	}
+}
+
+// endedTrial is onTrial for a rollout that the version's rollback has ended, so that --to moves the same lines after a plain
+// rollback as in its place. A later fleet file may have added lines to the recorded scopes, so none counts then.
 func endedTrial(s *State, v plan.Version) func(fleet.LineID) bool {
-	w, withdrawn := s.Withdrawn[v]
-	since, _ := s.opening(w.Epoch)
-	if !withdrawn || !s.wasRollingOut(v, w.Epoch) || slices.ContainsFunc(s.History[since:], func(e *api.Entry) bool { return e.Action == api.ActionApplyFleet }) {
+	r := s.Rollouts[v]
+	since, _ := s.opening(s.Withdrawn[v].Epoch)
+	if r == nil || len(r.OnTrial) == 0 || slices.ContainsFunc(s.History[since:], func(e *api.Entry) bool { return e.Action == api.ActionApplyFleet }) {
 		return noLine
 	}
-	return s.leftTrial(v)
+	was, left := fleet.NewScopes(r.OnTrial...), s.leftTrial(v)
+	return func(line fleet.LineID) bool { return was.CoversLine(line) && left(line) }
 }
 
 // running returns the lines whose plan puts them on the version's files, or did until those were withdrawn.
 func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 	lines, model := map[fleet.LineID]bool{}, s.NameOf(v)
 	for _, name := range s.fallenWith(v) {
-		reached, wasOnTrial := s.reached(name), endedTrial(s, name)
+		reached, isOnTrial, wasOnTrial := s.reached(name), onTrial(s, name), endedTrial(s, name)
 		for line := range s.Good[model] {
-			r, place := s.Occupant(model.On(line))
-			onTrial := r != nil && r.Version == name && place.First <= r.WaveIn(line.Plant()) || wasOnTrial(line)
-			lines[line] = lines[line] || s.isHead(line, name) || s.waitsOn(line, name) || s.isTarget(line.Plant(), s.Good[model][line], name) || onTrial || reached.CoversLine(line) && s.NoGoodVersion(model.On(line))
+			lines[line] = lines[line] || s.isHead(line, name) || s.waitsOn(line, name) || s.isTarget(line.Plant(), s.Good[model][line], name) ||
+				isOnTrial(line) || wasOnTrial(line) || reached.CoversLine(line) && s.NoGoodVersion(model.On(line))
 		}
 	}
 	return lines
@@ -189,11 +197,12 @@ func (d *draft) standIn(v plan.Version, since plan.Epoch, lines map[fleet.LineID
 // did when their rollout was stopped. They have given no verdicts there.
 func (s *State) inShadow(v plan.Version) func(fleet.LineID) bool {
 	names, model := s.fallenWith(v), s.NameOf(v)
-	var recorded []fleet.Scope
+	stoppedInShadow := map[plan.Epoch]fleet.Scopes{}
 	for _, name := range names {
-		recorded = append(recorded, cmp.Or(s.Rollouts[name], &Rollout{}).Shadowed...)
+		if r := s.Rollouts[name]; r != nil {
+			stoppedInShadow[r.Since] = fleet.NewScopes(r.Shadowed...)
+		}
 	}
-	stoppedInShadow := fleet.NewScopes(recorded...)
 	hasFiles := func(r plan.Release) bool { return slices.Contains(names, r.Version) }
 	return func(line fleet.LineID) bool {
 		awaitsLabels := func(r plan.Release) bool {
@@ -206,7 +215,13 @@ func (s *State) inShadow(v plan.Version) func(fleet.LineID) bool {
 		if i := slices.IndexFunc(releases, hasFiles); i >= 0 {
 			return awaitsLabels(releases[i])
 		}
-		return stoppedInShadow.CoversLine(line)
+		for since, stopped := range stoppedInShadow {
+			broughtLater := func(r plan.Release) bool { return hasFiles(r) && r.Since > since }
+			if stopped.CoversLine(line) && !slices.ContainsFunc(s.Good[model][line], broughtLater) {
+				return true
+			}
+		}
+		return false
 	}
 }
 

@@ -142,3 +142,13 @@ func TestAMissedVersionIsKeptAfterAWayBack(t *testing.T) {
 	s := shipWithout(t, shipWithout(t, founded(t, grid(1, 1)), "v2", "p1/l1"), "v1")
 	says(t, s, DeleteModel{"v2"}, ErrRefused, "so HQ keeps it")
 }
+
+func TestRollbackToMovesNoLineThatJoinedTheFleetAndNeverHadTheVersion(t *testing.T) {
+	onV2 := shipWithout(t, founded(t, grid(1, 2)), "v2")
+	trial := commit(t, onV2, ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}, publish("v3"), startOn(t, "v3", "p1"))
+	for _, s := range []*State{trial, pass(t, trial, "v3")} {
+		s = commit(t, s, ApplyFleet{File: fleetFile(t, grid(1, 2))}, Rollback{Version: "v3"}, Rollback{Version: "v3", To: "v1"})
+		wantServes(t, s, "v1", "p1/l1")
+		wantServes(t, s, "v2", "p1/l2")
+	}
+}

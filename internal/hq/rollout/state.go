@@ -158,6 +158,8 @@ type Rollout struct {
 	Departed map[fleet.PlantID]plan.Epoch `json:"departed,omitempty"`
 	// Shadowed covers the lines on which the version had yet to serve when it was cancelled or rolled back.
 	Shadowed []fleet.Scope `json:"shadowed,omitempty"`
+	// OnTrial covers the lines that had the version as their candidate when it was rolled back.
+	OnTrial []fleet.Scope `json:"on_trial,omitempty"`
 	// Reached covers every line that it has ever given the version to, and never shrinks. Without it, any line may have.
 	Reached []fleet.Scope `json:"reached,omitempty"`
 	Started time.Time     `json:"started"`

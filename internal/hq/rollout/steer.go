@@ -66,6 +66,9 @@ func (d *draft) end(r Rollout, phase api.Phase, why string) {
 	if phase != api.Done {
 		r.Shadowed = d.Fleet.Cover(d.inShadow(r.Version))
 	}
+	if phase == api.RolledBack {
+		r.OnTrial = d.Fleet.Cover(onTrial(&d.State, r.Version))
+	}
 	d.save(&r)
 	d.saveTargets(r.Version, nil)
 }

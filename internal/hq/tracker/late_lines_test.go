@@ -450,3 +450,21 @@ func TestTheDefaultWavesStartBesideALineThatMaintenanceLeavesOneHalf(t *testing.
 	s.wantDone(t)
 	s.wantServing(t, "p02/l01", "v1")
 }
+
+func TestAWayBackAsksForAPersonOnceAHoldLeavesNothingToCompareWith(t *testing.T) {
+	s := rolling(t, "waves: [{on: p01}]", "sim run 5m", "sim fault unlabelled p01")
+	s.wantDone(t)
+	s.command(t, "v2 is noisy", rollout.Start{Spec: must[rollout.Spec](t)(s.spec("v1.yaml"))})
+	asks := func() string {
+		s.play(t, "sim run 20s")
+		r, _ := s.tracker.Rollout(s.state, "v1", s.now)
+		return r.NeedsPerson
+	}
+	if s.ring("p01/l01"); !strings.Contains(asks(), "a hold has sent p01/l01 back to v1 already") {
+		t.Errorf("the rollout asks %q", asks())
+	}
+	s.command(t, "a false alarm", rollout.Lift{Version: "v2", Scope: "p01/l01"})
+	if asks() != "" {
+		t.Errorf("after the lift, the rollout asks %q", asks())
+	}
+}

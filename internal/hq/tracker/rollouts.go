@@ -165,6 +165,9 @@ func (t *Tracker) getsNoLabels(s *rollout.State, r *rollout.Rollout, d gate.Deci
 			return fmt.Sprintf("no node of %s can compare two versions: put one with two slots to work there, waive the wave, or %s", scope, wayWithout(s, r, scope, "skip it"))
 		}
 	}
+	if scope := sentBackByHolds(s, r, d, in.Lines); scope != "" {
+		return fmt.Sprintf("a hold has sent %s back to %s already, so nothing there can be compared with it: waive the wave, or cancel the rollout", scope, r.Version)
+	}
 	for _, line := range in.Lines {
 		waits := awaited[fleet.Scope(line.ID)] || awaited[fleet.Scope(line.ID.Plant())]
 		if waits && !line.Optional && s.StandingOf(s.NameOf(r.Version).On(line.ID)).LastResort == fence.Held {
@@ -185,6 +188,31 @@ func (t *Tracker) getsNoLabels(s *rollout.State, r *rollout.Rollout, d gate.Deci
 		}
 	}
 	return ""
+}
+
+// sentBackByHolds returns a line or plant whose comparison the wave waits for, and that has nothing to compare, or "".
+func sentBackByHolds(s *rollout.State, r *rollout.Rollout, d gate.Decision, lines []gate.Line) fleet.Scope {
+	for _, f := range d.Evidence.Strata {
+		if !f.Passed && r.Spec.Gate.MinRecall == nil && allSentBack(s, r, f.Scope, lines) {
+			return f.Scope
+		}
+	}
+	return ""
+}
+
+// allSentBack reports whether holds of newer versions have left each of the scope's lines on the rollout's version.
+func allSentBack(s *rollout.State, r *rollout.Rollout, scope fleet.Scope, lines []gate.Line) (sentBack bool) {
+	for _, line := range lines {
+		if !scope.Covers(string(line.ID)) || s.StaysOn(line.ID, r.Version) {
+			continue
+		}
+		standing := s.StandingOf(s.NameOf(r.Version).On(line.ID))
+		lifted := slices.ContainsFunc(standing.Barred, func(b fence.Bar) bool { return b.Why == fence.AwaitsLease })
+		if sentBack = standing.Fallback.Version == r.Version && !lifted; !sentBack {
+			break
+		}
+	}
+	return sentBack
 }
 
 func waveState(r *rollout.Rollout, wave int, promoted bool) api.WaveState {
