@@ -148,6 +148,7 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	a.keepDropped(last)
 	a.recallWithdrawals()
 	a.nameTwins()
+	a.reviveRollbacks()
 	a.changed()
 }
 

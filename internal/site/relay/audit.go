@@ -118,14 +118,17 @@ func (a *Agent) noted(s poll.Statement) bool {
 	return len(s.Notes) > 0 && !slices.ContainsFunc(notes(s), unsaved)
 }
 
+// reported returns the decisions that each report repeats. HQ heard of the first release's entries in another form.
+func (a *Agent) reported() []plan.Decision {
+	latest := slices.Clone(a.memory.Audit[max(0, len(a.memory.Audit)-reportedDecisions):])
+	return slices.DeleteFunc(latest, func(d plan.Decision) bool { return d.Epoch == 0 })
+}
+
 // effects returns what HQ should know of the plant's decisions.
 func (a *Agent) effects() plan.Locals {
 	var latest plan.Locals
-	for _, d := range a.memory.Audit[max(0, len(a.memory.Audit)-reportedDecisions):] {
-		// HQ heard of the first release's entries in another form.
-		if d.Epoch != 0 {
-			latest = append(latest, d.Local)
-		}
+	for _, d := range a.reported() {
+		latest = append(latest, d.Local)
 	}
 	standing := a.memory.Standing()
 	standing = append(standing, standing.Missing(a.memory.Unrecorded)...)

@@ -107,6 +107,16 @@ func (a *Agent) nameTwins() {
 	}
 }
 
+// reviveRollbacks issues again each rollback that an earlier plan has settled, if this one brings its files back before HQ
+// has heard of it.
+func (a *Agent) reviveRollbacks() {
+	for _, d := range a.reported() {
+		if d.OwnRollback() && !a.memory.Settles(d) && !a.memory.Orders.Has(d.ID()) && slices.Contains(a.memory.Plan.Withdrawn, d.Version) {
+			a.unsigned = append(a.unsigned, d)
+		}
+	}
+}
+
 func (a *Agent) lists(v plan.Version) bool {
 	if a.memory.Plan == nil {
 		return false

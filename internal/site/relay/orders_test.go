@@ -154,3 +154,17 @@ func TestHQHearsWhetherAPlantKnewThatTheVersionWasWithdrawn(t *testing.T) {
 		}
 	}
 }
+
+func TestARollbackThatAPlanHasSettledStandsAgainIfTheNextBringsItsFilesBack(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		republished := planAt(3, "v2")
+		republished.Models["v2b"], republished.Republished = plan.Model{}, []plan.Republication{{Of: "v2", As: "v2b", Overrules: heard}}
+		a := agentAt(1, planAt(1))
+		a.Decide(plan.Decision{Local: rollbackOfV2, By: "dana"})
+		signed(a).Take(0, planAt(2, "v2"), &plan.Signed{})
+		signed(a).Take(0, republished, &plan.Signed{})
+		if stopped := signed(a).memory.WithdrawnHere("v2b"); stopped == heard || len(a.Audit()) != 1 {
+			t.Errorf("HQ has heard the rollback: %t. v2b is stopped: %t, and the audit is %v", heard, stopped, a.Audit())
+		}
+	}
+}
