@@ -29,6 +29,9 @@ func (a *Agent) Sources(now time.Duration) Sources {
 	} else if a.stock.failingSince == 0 {
 		a.stock.failingSince = now
 	}
+	if mine.Slow {
+		a.stock.fitFrom = now + recovery
+	}
 	s := Sources{HQ: !a.stock.detour}
 	for _, number := range sortedKeys(a.otherAgents) {
 		p := a.otherAgents[number]
@@ -93,8 +96,11 @@ func (a *Agent) movesToFaster(now time.Duration, otherPulls bool) bool {
 		return otherPulls
 	}
 	_, connected := a.Link(now)
-	return connected
+	return connected && (a.stock.pulling || now >= a.stock.fitFrom)
 }
+
+// recovery keeps two agents that are starved by turns from passing the link to and fro, which costs bytes and round trips.
+const recovery = 5 * time.Second
 
 // canWait reports whether the download should sit out the other agent's trouble, which is mostly a disk that stalls for
 // a moment. A good version does not, since a rollback may be waiting for it.

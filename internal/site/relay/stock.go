@@ -33,6 +33,8 @@ type stock struct {
 	copyTried map[plan.Version]uint64
 	// failingSince is since when no source has given a byte, or zero.
 	failingSince time.Duration
+	// fitFrom is when the agent will have kept up with its downloads for long enough to take the link from a slow one.
+	fitFrom time.Duration
 	// wanted is as of these changes to the agent's memory. loaded says of each track whether it then counted as in use.
 	wanted  []plan.Version
 	loaded  map[fleet.TrackID]bool

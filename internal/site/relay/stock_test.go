@@ -204,3 +204,20 @@ func TestTheLinkPassesFromASlowAgentToTheOther(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLinkDoesNotPassToAnAgentThatWasSlowAMomentAgo(t *testing.T) {
+	a := lackingCandidate(2)
+	v := a.Fetch().Version
+	for _, step := range []struct {
+		at          time.Duration
+		slow, pulls bool
+	}{{0, true, false}, {time.Second, false, false}, {time.Minute, false, true}} {
+		a.Confirmed(step.at, a.Begin(step.at, nil, nil), health.Confirmation{Epoch: a.memory.Epoch()})
+		first := health.Fetch{Version: v, Have: int64(step.at), Slow: true}
+		a.HearOtherAgent(step.at, 1, poll.OtherAgent{Boot: 1, Epoch: a.memory.Epoch(), Fetch: first, Connected: true, Pulling: true})
+		a.Fetching(health.Fetch{Version: v, Slow: step.slow})
+		if pulls := a.Sources(step.at).HQ; pulls != step.pulls {
+			t.Errorf("after %v it pulls: %t", step.at, pulls)
+		}
+	}
+}
