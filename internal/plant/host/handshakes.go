@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -19,11 +21,8 @@ import (
 // refusedFor is how long an address goes last after a failed handshake. The right machine may only have been restarting.
 const refusedFor = time.Minute
 
-// refusal is an address that has taken a connection, and failed the handshake.
-type refusal struct {
-	ip string
-	at time.Duration
-}
+// refusal is one of a name's addresses that has taken a connection, and failed the handshake.
+type refusal struct{ host, ip string }
 
 // dialled is where the latest connection for a request has gone.
 type dialled struct{ address, reached string }
@@ -70,12 +69,10 @@ func (n *names) tried(d dialled, worked bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !worked {
-		n.refused[host] = refusal{ip, clock.Now()}
+		n.refused[refusal{host, ip}] = clock.Now()
 		return
 	}
-	if n.refused[host].ip == ip {
-		delete(n.refused, host)
-	}
+	delete(n.refused, refusal{host, ip})
 	if !n.closed && !slices.Equal(n.worked[host], []string{ip}) {
 		n.worked[host] = []string{ip}
 		n.saves.Go(n.save) // a call must not wait for the disk
@@ -89,7 +86,8 @@ func (n *names) close() {
 	n.saves.Wait()
 }
 
-// inOrder returns the addresses to try: those of the latest answer, and then the one that has worked. It needs mu.
+// inOrder returns the addresses to try: those of the latest answer, and then the one that has worked.
+// Any that have failed a handshake go last, in the order of their failures. It needs mu.
 func (n *names) inOrder(host string, answer []string) []string {
 	ips := slices.Clone(answer)
 	for _, ip := range n.worked[host] {
@@ -97,9 +95,7 @@ func (n *names) inOrder(host string, answer []string) []string {
 			ips = append(ips, ip)
 		}
 	}
-	last := n.refused[host]
-	if i := slices.Index(ips, last.ip); i >= 0 && clock.Now()-last.at < refusedFor {
-		ips = append(slices.Delete(ips, i, i+1), last.ip)
-	}
+	maps.DeleteFunc(n.refused, func(_ refusal, at time.Duration) bool { return clock.Now()-at >= refusedFor })
+	slices.SortStableFunc(ips, func(a, b string) int { return cmp.Compare(n.refused[refusal{host, a}], n.refused[refusal{host, b}]) })
 	return ips
 }

@@ -41,7 +41,8 @@ type names struct {
 	mu sync.Mutex
 	// known has the latest answers. worked has the address of the last handshake, or until then the first answer.
 	known, worked map[string][]string
-	refused       map[string]refusal
+	// refused says when each has last failed.
+	refused map[refusal]time.Duration
 	// saves has those that no call waits for. None begins once closed is set.
 	saves  sync.WaitGroup
 	closed bool
@@ -50,7 +51,7 @@ type names struct {
 }
 
 func loadNames(path string) (*names, error) {
-	n := &names{path: path, lookup: net.DefaultResolver.LookupHost, known: map[string][]string{}, worked: map[string][]string{}, refused: map[string]refusal{}}
+	n := &names{path: path, lookup: net.DefaultResolver.LookupHost, known: map[string][]string{}, worked: map[string][]string{}, refused: map[refusal]time.Duration{}}
 	for path, addresses := range n.files() {
 		if err := durable.Load(path, namesFormat, addresses); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
 			return nil, err

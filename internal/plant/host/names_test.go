@@ -45,23 +45,23 @@ func TestANameIsStillFoundAfterARestartWithoutItsNameServer(t *testing.T) {
 }
 
 func TestAWrongAnswerErasesNoAddressThatHasWorked(t *testing.T) {
-	const first, right, router = "127.0.0.2", "127.0.0.1", "127.0.0.3"
+	const first, right, router, routerAgain = "127.0.0.2", "127.0.0.1", "127.0.0.3", "127.0.0.4"
 	_, port, _ := net.SplitHostPort(pkitest.Serve(t, pki.AgentName("p01", 1), rpc.Handle(func(context.Context, pki.Name, struct{}) (bool, error) { return true, nil })))
 	path := filepath.Join(t.TempDir(), "names")
-	// restart returns how the second call ends, since a router that takes the connection costs the first.
-	restart := func(answer string) (err error) {
+	// restart returns how the last call ends, since each address at which a router takes the connection costs one.
+	restart := func(answer ...string) (err error) {
 		n, err := loadNames(path)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer n.close()
-		n.lookup = func(context.Context, string) ([]string, error) { return []string{answer}, nil }
+		n.lookup = func(context.Context, string) ([]string, error) { return answer, nil }
 		if _, err := n.refresh(t.Context(), "agent.plant.example"); err != nil {
 			t.Fatal(err)
 		}
 		client := n.learning(rpc.NewLANClient(&tls.Config{InsecureSkipVerify: true}, nil, n.dial))
 		defer client.CloseIdleConnections()
-		for range 2 {
+		for range len(answer) + 1 {
 			_, err = rpc.Call[bool](t.Context(), client, "agent.plant.example:"+port, "/", struct{}{})
 		}
 		return err
@@ -72,15 +72,20 @@ func TestAWrongAnswerErasesNoAddressThatHasWorked(t *testing.T) {
 	if err := errors.Join(restart(router), restart(router)); err != nil {
 		t.Errorf("with a router that takes no connection: %v", err)
 	}
-	listener, err := net.Listen("tcp", net.JoinHostPort(router, port))
-	if err != nil {
-		t.Skipf("this machine has no second loopback address: %v", err)
+	for _, ip := range []string{router, routerAgain} {
+		listener, err := net.Listen("tcp", net.JoinHostPort(ip, port))
+		if err != nil {
+			t.Skipf("this machine has no second loopback address: %v", err)
+		}
+		portal := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.NotFoundHandler()}}
+		portal.Start()
+		defer portal.Close()
 	}
-	portal := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.NotFoundHandler()}}
-	portal.Start()
-	defer portal.Close()
 	if err := restart(router); err != nil {
 		t.Errorf("with a router that takes it: %v", err)
+	}
+	if err := restart(router, routerAgain); err != nil {
+		t.Errorf("with a router that takes it at two addresses: %v", err)
 	}
 }
 
