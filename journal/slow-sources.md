@@ -68,3 +68,22 @@ I expected that readers who leave would be enough, and on a link of 100 Mbps the
 ## What it costs, and what is left
 
 A download wakes its process twenty times a second. A relay of release 5 says nothing, so its readers wait as before. So do those of a relay whose port is slow only inwards, which I did not try.
+
+## What a tester found
+
+All figures are single runs on heavily loaded cores.
+
+**Two agents that were starved by turns passed the link to and fro.** Each ran 20 ms in every 420 for a second or so, and then freely. An agent now takes the link only once it has kept up for 5 s. With 30 MB over 20 Mbps and a round trip of 100 ms:
+
+| Build | Seconds, two runs | Bytes on the link, over the model's |
+|---|---|---|
+| Release 5 | 30, 29 | 1.01, 1.01 |
+| The rule above | 37, 43 | 1.10, 1.11 |
+| With the 5 s | 31, 32 | 1.02, 1.01 |
+
+With one agent starved, both starved all the time, or both disks slow, the link carried at most 1.05 copies. Six nodes whose disks were all slow took 24 s, against 23 s with release 5.
+
+**`TestPrefetchYieldsToTheCanaryPlant` had failed once on overloaded cores.** A prefetch gets what the canary plant leaves, and starved agents leave much. With both of them running 100 ms in every 500, the canary plant got 9.6 Mbps and the prefetch 5.8,
+which fails the test. Release 5 gave 5.6 and 9.8. So the rule above is not the likely cause, and the test now runs in virtual time, where nothing starves. I had suspected that a pause moves a plant to another replica, which has its own meter. Pauses of 5 s did not show that.
+
+**During an upgrade,** nodes of release 5 stay with a slow agent that has passed the link on. That agent now writes one chunk at a time, so they took 21 s, and once 50 s, where a plant wholly on release 5 took 7 s. It ends when the nodes are upgraded.

@@ -27,3 +27,14 @@ from which nodes had confirmed its rollback. It guessed wrong in both directions
 A repeat that is given to an agent of release 5 now ends the new name in its plant, which errs towards marks. A plan grows by about 40 bytes for each earlier name of a version that it lists.
 
 Two tests built the plant's message by hand, and told the cases apart only by what the guess read. They now take the message from the plant's plan, as the agent does.
+
+## What a tester found
+
+**A plan was safe by itself, but two in a row were not.** After a cut of about 3 s, the link still holds the plan that only withdraws v1. That settles the plant's order, and the plan with v1b can follow before HQ has heard the plant.
+The files then gave unmarked verdicts. In virtual time, two of ten choices of round trip and pause showed it. An agent now issues such an order again, from the entries of its audit that every report repeats.
+It uses no older ones, since HQ may have forgotten those, and they would end a name that was given in full knowledge. To keep the order until HQ has heard it, every plan would have to list all that HQ has heard.
+
+The end-to-end test fails without each of three parts: the order's reach, the repeat's own kind, and the end of the new name at HQ.
+
+Four plants at different stages of an upgrade from the real release 5 all ended the new name after a cut. One node of release 5 gave one unmarked verdict first, since it drops the order.
+A repeat ended nothing where the agent that took it was new, even beside an old one. Given to an old agent, it took the line's last version, as the changelog warns.

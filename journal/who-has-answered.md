@@ -40,3 +40,11 @@ A node that hears one agent twice dials again every 20 s, or its open connection
 ## Cost
 
 A node whose file lists one agent of two now marks its verdicts after a boot without HQ, until it has heard all other nodes. With no name server at all, a command fails after about 20 s, where it took 5.
+
+## What a tester found
+
+- **A router with two addresses, which took connections at both, still stopped every rollback.** Only a name's last failed handshake was remembered, so the two took turns ahead of the address that had worked. Each failure is now remembered.
+- A router with one address cost no rollback more than 4 s, whether it closed its connections or kept them in silence.
+- A node whose two names led to one agent marked all its verdicts. It stopped 20 s after the name was mended, with no restart.
+- **Open:** if `listen` names a host, and the wrong answer is a loopback address, the machine opens its port there. To prefer the address that has worked would ignore a real move between two of the machine's addresses.
+- The test of SIGHUP fails without its fix.

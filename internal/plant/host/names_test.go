@@ -13,6 +13,7 @@ import (
 
 	"kestrel/internal/pki"
 	"kestrel/internal/pki/pkitest"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -103,4 +104,27 @@ func TestAMachineOpensItsPortAfterAWrongAnswerForItsOwnName(t *testing.T) {
 		}
 		_ = listener.Close()
 	}
+}
+
+func TestAMachineKeepsItsPortOpenToThePlantIfItsNameLeadsToLoopback(t *testing.T) {
+	const own, loopback = "127.0.0.2", "127.0.0.1" // the first stands for its address in the plant
+	path := filepath.Join(t.TempDir(), "names")
+	var opened string
+	for _, answer := range []string{own, loopback} {
+		n, err := loadNames(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.lookup = func(context.Context, string) ([]string, error) { return []string{answer}, nil }
+		if _, err := n.refresh(t.Context(), "agent.plant.example"); err != nil {
+			t.Fatal(err)
+		}
+		listener, err := (&Machine{names: n}).Listen(t.Context(), "agent.plant.example:0")
+		if n.close(); err != nil {
+			t.Skipf("this machine has no second loopback address: %v", err)
+		}
+		opened, _, _ = net.SplitHostPort(listener.Addr().String())
+		_ = listener.Close()
+	}
+	knownissue.Expect(t, opened == own, "it listens only at %s", opened)
 }
