@@ -23,7 +23,7 @@ HQ's standing and the plan's never differed. The old rules did:
 | `Headless` did not say so | 0 | 10 | One fallback is held and the other is for a former product, so every verdict is marked |
 | The agent listed one more hold | 37 | 0 | An earlier release of the files that a second rollout brings again |
 
-B stopped early, on a fault of its checker that only shows beyond its usual 500 seeds: it takes a returning line's late offer for its good version. The old rules were deciding then.
+B stopped early, on a fault of its checker that only shows beyond its usual 500 seeds: it took a returning line's late offer for its good version. The old rules were deciding then.
 
 ## A basis, and `settle`
 
@@ -82,3 +82,24 @@ Three alternating runs on four busy cores, in ms. The later build also has other
 | Deciding a rollback among 2,000 names | 6.9 to 8.6 | 7.0 to 9.4 |
 | Status with 2,000 names | 40 to 50 | 45 to 56 |
 | Status in the tracker's `BenchmarkLeader` | 76 to 86 | 86 to 101 |
+
+## What a tester found
+
+A model that had written none of this ran labs of real processes, and compared two orders of commands in 20,826 random states.
+
+**`rollback --to` moved lines that never had the version.** After a plain rollback it went by `Reached`, whose scopes also cover a line that joined during or after the rollout.
+That line went to the named version with no gate, which release 5 did not do. 43 of 250 random histories showed it. The rollback now records the lines on trial, and
+`TestLinesChangeOnlyWhenTheyShould` wants both orders to move the same lines. That check also found that a twin's old, cancelled shadow kept a line from moving.
+Ignoring every rollout with a fleet file since its start would have needed no field, but maintenance changes that file often.
+
+**A job that ran again restarted a cancelled way back.** A reason was spent only if a newer version had come since. Now it sends lines back once.
+*Cost:* another attempt at a way back, or a second run for its skipped lines, needs a new reason.
+
+**A way back waited in silence once the newer version was held,** as in release 5. Its lines then serve the older version already, and no part gets a second opinion. Status now asks for a waiver or a cancellation.
+We did not let the wave pass by itself, since that would replace a version for good on a hold that labels may yet lift.
+
+**Still open.** Only rollbacks drop a deleted fallback, so three holds at once still lead to it. Dropping it for a hold would be a lasting change for a passing cause. A plant that is cut off has only three versions in any case.
+Such a plant also lists a way back's wait until it reaches HQ, even if its own rollback has sent the line there.
+
+**What held.** A way back waited for each line's labels, and a cut-off plant's rollback did not wait with it. A line with its spare in maintenance gave no verdict of a version that was blind there, before or after the spare's return.
+HQ's rollbacks passed over a deleted version, `--to` after the gate's rollback moved only the canary, and the report named the lines of `--initial`.

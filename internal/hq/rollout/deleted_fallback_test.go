@@ -3,7 +3,9 @@ package rollout
 import (
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestALineFallsBackPastADeletedVersion(t *testing.T) {
@@ -31,4 +33,18 @@ func TestAPlantKeepsAStoredVersionReadyInThePlaceOfADeletedOne(t *testing.T) {
 		// With nothing stored below it, the line can still get it back by a new publish.
 		wantGood(t, commit(t, s, DeleteModel{"v1"}, c), "p1/l1", "v4", "v3", "v2", "v1")
 	}
+}
+
+func TestHoldsTakeALinePastADeletedVersion(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	for _, v := range []plan.Version{"v2", "v3", "v4", "v5"} {
+		s = shipWithout(t, s, v)
+	}
+	s = commit(t, s, DeleteModel{"v2"})
+	for _, v := range []plan.Version{"v5", "v4", "v3"} {
+		s = commit(t, s, HoldFleet{Release: s.Rollouts[v].Release, Ground: plan.GroundSurge, Seq: s.Seq})
+	}
+	wantServes(t, commit(t, s, Rollback{Version: "v5"}), "v1", "p1/l1")
+	sentTo := s.serves(fleet.TrackID{Line: "p1/l1"})
+	knownissue.Expect(t, sentTo == "v1", "the line is sent to %s", sentTo)
 }
