@@ -110,3 +110,16 @@ func TestPassesAreMarkedDuringAnAlarmOnFramesAndBlackOnesWithdrawNoVersion(t *te
 		return nil
 	})
 }
+
+func TestThePagesNameTheLinesWhoseMarksHaveNoCap(t *testing.T) {
+	r := up(t, setup{fleet: onePlant, traffic: noLabels, browser: true})
+	b := newBrowser(t)
+	b.signIn(r.webLink())
+	b.sees("#unwatched", "1 line")
+	b.lacks("#uncapped")
+	r.trial("v2")
+	r.promote("v2")
+	b.sees("#uncapped", "Marks have no cap on 1 line")
+	b.press("#uncapped a")
+	b.sees("section#uncapped", "Lines whose marks have no cap", "every pass that v1 rejects is marked reinspect")
+}

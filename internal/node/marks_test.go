@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"image"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
 
@@ -157,6 +159,26 @@ func TestAPassIsMarkedDuringAnAlarmOnFramesAndNoPartIsEvidenceThen(t *testing.T)
 		}
 		if v, _, _ := n.conclude(j); v.Reinspect != c.marked || j.record.Untrusted != c.untrusted {
 			t.Errorf("for %+v the record is %+v", c, j.record)
+		}
+	}
+}
+
+func TestADoubtfulFrameIsEvidenceOnlyIfBothVersionsGetIt(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		n, j := judging(t, swap.Duty{Version: "v2", Second: "v1", Newer: "v2"})
+		n.regions = &regions{now: clock.Now, usual: sizesByView{}}
+		cropOf := func(width int) []runtime.View {
+			return []runtime.View{{Crop: image.Rect(0, 0, 48, 48), Frame: image.Pt(width, 48)}}
+		}
+		for range learningFrames {
+			_ = n.regions.check("", cropOf(48))
+		}
+		j.first.Views = cropOf(640)
+		if alone {
+			j.second, j.opinions = nil, j.opinions[:1]
+		}
+		if v, _, _ := n.conclude(j); !v.Reinspect || j.record.Untrusted != alone {
+			t.Errorf("with the opinions of %d versions, the record is %+v", len(j.opinions), j.record)
 		}
 	}
 }

@@ -34,10 +34,10 @@ type overview struct {
 	// Ended has the one that ended last, and any that were rolled back or cancelled lately.
 	Ended ui.Folded[api.RolloutStatus]
 	Cards []ui.Part
-	// UnwatchedLines counts the lines in Unwatched. One with several model names may be there for each.
-	UnwatchedLines int
-	palette        *ui.Palette
-	nodes          map[string][]api.NodeStatus
+	// UnwatchedLines and UncappedLines count the lines in Unwatched and Uncapped.
+	UnwatchedLines, UncappedLines int
+	palette                       *ui.Palette
+	nodes                         map[string][]api.NodeStatus
 }
 
 // card is one plant in the overview.
@@ -68,7 +68,7 @@ func (p *pages) overview(v *ui.Visit) (*overview, error) {
 
 func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	o, nodes := &overview{Status: s, Trouble: words.HQ(s), Ended: ui.Fold(lately(s.Rollouts, now))}, words.Nodes(s)
-	o.UnwatchedLines = unwatchedLines(s)
+	o.UnwatchedLines, o.UncappedLines = countLines(s, s.Unwatched), countLines(s, s.Uncapped)
 	var candidates, withdrawn []plan.Version
 	for _, r := range slices.Backward(s.Rollouts) {
 		if r.State.Active() {
@@ -124,13 +124,14 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	return o, nil
 }
 
-func unwatchedLines(s api.Status) (count int) {
-	unwatched := fleet.Scopes{}
-	for _, u := range s.Unwatched {
-		maps.Copy(unwatched, fleet.NewScopes(u.On...))
+// countLines counts a line once, although it may be listed for each of its model names.
+func countLines(s api.Status, reasons []api.Unwatched) (count int) {
+	listed := fleet.Scopes{}
+	for _, u := range reasons {
+		maps.Copy(listed, fleet.NewScopes(u.On...))
 	}
 	for _, line := range s.Lines {
-		if unwatched.CoversLine(line.ID) {
+		if listed.CoversLine(line.ID) {
 			count++
 		}
 	}

@@ -25,9 +25,9 @@ type qualityPage struct {
 	Class   string
 	Stages  []stageCharts
 	// Versions, Plants and Classes have a row for each of those and each stage.
-	Versions        ui.Folded[api.Quality]
-	Plants, Classes []api.Quality
-	Unwatched       []api.Unwatched
+	Versions            ui.Folded[api.Quality]
+	Plants, Classes     []api.Quality
+	Unwatched, Uncapped []api.Unwatched
 }
 
 // Link returns the address of the page with one choice changed. An empty value takes the choice back.
@@ -49,7 +49,7 @@ func (p *pages) quality(v *ui.Visit) (ui.Page, error) {
 	if err != nil {
 		return ui.Page{}, err
 	}
-	page.Unwatched = o.Unwatched
+	page.Unwatched, page.Uncapped = o.Unwatched, o.Uncapped
 	// rows keeps the first error, and the chosen class if the rows are to be of that.
 	rows := func(q api.QualityQuery, ofClass bool) []api.Quality {
 		q.ByClass = q.ByClass || ofClass && page.Class != ""

@@ -81,7 +81,7 @@ func TestALineWithSeveralUnwatchedNamesCountsOnce(t *testing.T) {
 	var s api.Status
 	s.Lines = []api.LineStatus{{ID: "p01/l01"}, {ID: "p01/l02"}, {ID: "p02/l01"}}
 	s.Unwatched = []api.Unwatched{{Lines: 2, On: []fleet.Scope{"p01"}}, {Lines: 1, On: []fleet.Scope{"p01/l02"}}}
-	if got := unwatchedLines(s); got != 2 {
+	if got := countLines(s, s.Unwatched); got != 2 {
 		t.Errorf("%d lines are unwatched", got)
 	}
 }

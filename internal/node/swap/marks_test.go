@@ -1,9 +1,11 @@
 package swap
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 )
 
@@ -28,6 +30,9 @@ func TestANodeCapsItsMarksOnlyWhileEveryAgentThatAnswersSaysSo(t *testing.T) {
 	expect("an answer on other versions", MarkAll)
 	says(0, ours)
 	expect("both agents' answers", MarkHighest)
+	if repeated := s.node.Poll(s.now, 1).Poll.MayCap; !slices.Contains(repeated, ours) {
+		t.Errorf("the poll repeats %v, so its agent would not take the cap back at once", repeated)
+	}
 	says(1)
 	expect("one agent's suspicion", MarkAll)
 	s.wait(time.Minute)
@@ -38,4 +43,20 @@ func TestANodeCapsItsMarksOnlyWhileEveryAgentThatAnswersSaysSo(t *testing.T) {
 	}
 	s.wait(time.Minute)
 	expect("the other's death", MarkAll)
+}
+
+func TestARolloutThatComparesNothingMarksByLotUnderItsCap(t *testing.T) {
+	s := onV2(t)
+	s.try("v3")
+	if d := s.orders.Duties[""]; d.Marking != MarkAll {
+		t.Errorf("with a comparison, the duty is %+v", d)
+	}
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Candidate = new(*line.Candidate)
+		line.Candidate.Unwatched = true
+	})
+	s.confirm()
+	if d := s.orders.Duties[""]; d.Marking != MarkByLot || d.ReinspectCap != plan.DefaultMaxReinspect {
+		t.Errorf("without one, the duty is %+v", d)
+	}
 }

@@ -74,3 +74,16 @@ func TestSamplerWithoutACapMarksEveryDisagreement(t *testing.T) {
 		}
 	}
 }
+
+func TestSamplerHasItsWholeBurstAgainOnceTheCapComesBack(t *testing.T) {
+	var s Sampler
+	for range 1000 {
+		s.Part(0.005, true, 1, 0.99)
+	}
+	s.Part(0, false, 0, 0.99)
+	for i := range burst {
+		if !s.Part(0.005, true, 0, 0.99) || s.Sampling() {
+			t.Fatalf("disagreement %d still pays for those under the last cap", i)
+		}
+	}
+}

@@ -72,3 +72,17 @@ func TestBlockOfFormat1StillOpens(t *testing.T) {
 		t.Errorf("got %v, %v, %v", h, got, err)
 	}
 }
+
+// Release 5 wrote this block. Its first record ends with a weight of 300.
+func TestBlockWithAWeightStillOpens(t *testing.T) {
+	block, _ := hex.DecodeString("020a7030312f6c30312f6e310000000080a094a58d1d0002e644070000027632027631000003412d31ac02810400020132")
+	_, got, err := new(Decoder).Decode(block)
+	at := time.UnixMilli(1e12)
+	want := []Record{
+		{ID: "A-1", Time: at, Epoch: 7, Version: "v2", Other: "v1", OtherReject: true, Reinspect: true},
+		{ID: "A-2", Time: at, Epoch: 7, Version: "v2", Reject: true},
+	}
+	if err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}

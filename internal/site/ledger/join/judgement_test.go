@@ -114,5 +114,16 @@ func TestAPartIsOverTheCapOnlyIfNoViewOfItWasMarked(t *testing.T) {
 		if stored := (&reader{buf: merged.encode(nil)}).judgement(); stored.overCap != c.want {
 			t.Errorf("the views %+v are stored as %+v", c.views, stored)
 		}
+		counted := newCounted()
+		for _, view := range c.views {
+			if _, err := counted.Judge(&view, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for o, n := range counted.parts {
+			if n > 0 && o.OverCap != c.want {
+				t.Errorf("the views %+v count as %+v", c.views, o)
+			}
+		}
 	}
 }
