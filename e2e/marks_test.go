@@ -1,16 +1,22 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"kestrel/examples/onnx/plate"
 	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/plant/linewatch"
 )
 
 // The baseline rejects a tenth of the good parts, which is far over the cap, and the new version none.
@@ -122,4 +128,71 @@ func TestThePagesNameTheLinesWhoseMarksHaveNoCap(t *testing.T) {
 	b.sees("#uncapped", "Marks have no cap on 1 line")
 	b.press("#uncapped a")
 	b.sees("section#uncapped", "Lines whose marks have no cap", "every pass that v1 rejects is marked reinspect")
+}
+
+func TestAWaveThatBeginsDuringAnAlarmOnFramesNamesItAndGoesOnOnceItIsAccepted(t *testing.T) {
+	needsONNX(t)
+	r := up(t, setup{fleet: onnxOneNode, model: onnxExample + "v1"})
+	l := r.watchedLine()
+	l.learn()
+	const dark = 0.1
+	l.runUntil(dark, r.alarmsAtHQ(health.FramesBlack))
+	r.onnxPublish("v2")
+	r.start("v2", atOnce+neverPassingGate)
+	waitsFor := func(words string) func() error {
+		return func() error {
+			if reason := r.view().Rollouts[0].Reason; !strings.Contains(reason, words) {
+				return fmt.Errorf("the wave's reason is %q", reason)
+			}
+			return nil
+		}
+	}
+	l.runUntil(dark, waitsFor("the frames of p01/l01 have raised an alarm"))
+	r.inPlant("p01", 0, "accept", "l01", "--reason", "a darker product")
+	l.runUntil(dark, waitsFor("it has soaked"))
+}
+
+// A run of gross defects looks unusual. If their passes raised an alarm on frames, they would be no evidence against the
+// version that passes them. On a slow line, that alarm would come before the hold.
+func TestAVersionThatPassesUnusualDefectsIsHeldAndRaisesNoAlarmOnFrames(t *testing.T) {
+	needsONNX(t)
+	r := up(t, setup{fleet: onnxOneNode, model: onnxExample + "v1"})
+	l := r.watchedLine()
+	l.learn()
+	passesAll := t.TempDir()
+	must(t, os.CopyFS(passesAll, os.DirFS(onnxExample+"v1")))
+	spec, err := os.ReadFile(filepath.Join(passesAll, "model.json"))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(passesAll, "model.json"), bytes.Replace(spec, []byte(`"std": [0.125]`), []byte(`"std": [12.5]`), 1), 0o644))
+	r.run("model", "publish", passesAll, "--version", "v2")
+	r.start("v2", atOnce+neverPassingGate)
+	l.runUntil(1, func() error {
+		if l.next(1).Version != "v2" {
+			return errors.New("v2 does not serve yet")
+		}
+		return nil
+	})
+
+	corroded := func() {
+		img := plate.Draw(l.random, plate.None)
+		for i, level := range img.Pix {
+			img.Pix[i] = byte(max(0, min(255, float64(level)+50*l.random.NormFloat64())))
+		}
+		l.serial++
+		l.judge(fmt.Sprint(l.serial), img)
+	}
+	// So many are enough for the alarm once it has lasted, and too few for the hold.
+	time.Sleep(2 * linewatch.CountEvery)
+	for range 20 {
+		corroded()
+	}
+	r.await(func() error {
+		must(t, r.alarmsAtHQ()())
+		if len(r.view().Holds) > 0 {
+			return nil
+		}
+		corroded()
+		time.Sleep(5 * time.Second)
+		return errors.New("v2 is not held")
+	})
 }

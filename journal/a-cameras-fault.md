@@ -39,3 +39,22 @@ It cannot see one of several like cameras fade, which looks the same as a furthe
 ## What it costs
 
 Every pass is marked during an alarm on frames, also for the half minute or more after a repair, and after a change of product until somebody accepts it. A rollout gets no evidence from that line meanwhile, and its reason says so.
+
+## What a tester found
+
+A model that wrote none of this tried it on real processes, with the ONNX example, beside release 5.
+
+**Held.** With black frames and `min_recall`, release 5 withdrew the sound version within 30 s. This release kept it, also under a fade to 35%, on two-slot and on one-slot nodes. A fade after the 70th part raised its alarm at about the 700th. The marks outlasted both agents and a node's restart, and ended within seconds of an acceptance.
+A version that passed everything was held and withdrawn as before, at 2 and at 20 parts a second.
+
+**A bad version could make its own parts no evidence.** A rejected frame counts a twenty-fifth towards an alarm, so a run of gross defects raises one only if the version passes them. At a part in 5 s, that alarm came before the hold. Release 5 held the version after about 28 parts, and this one went on serving it, with every pass marked.
+
+| Option | Result |
+|---|---|
+| Count parts under an alarm for holds, but not their labels | Not built. Unlabelled lost parts change the levelling of the labels that do count |
+| **A frame whose pass the second opinion has marked counts like a rejected one** | Built. The watch then sees the same whichever version serves |
+
+If a baseline rejects every faded frame, the alarm now takes about 500 parts, as it does when that baseline serves. Those passes are marked meanwhile, but count as evidence.
+An alarm that has another cause still keeps its line from holding a bad version. Every pass is marked then.
+
+**A wave that began during an alarm gave an untrue reason:** that the line had not been seen to judge parts. It now names the alarm.

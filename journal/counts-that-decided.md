@@ -19,3 +19,8 @@ After a spell of overload and lost labels, the gate was seen to count about 4% o
 With 2,000 labelled defects and one kind labelled at 4%, the wave had "80 of the 100", and asked for a further 60,500 to reach 2,500. That shows the rule, not the spell, which we did not play again.
 
 It now counts each labelled defect as one, as the manual says. The tests still use levelled counts, so a pass is as sure as before. Under the default limits they need over 100 levelled defects anyway.
+
+## What a tester found
+
+Both held on real processes. In two rollbacks within 6 s of a serving wave, the report had the labels of both waves, and its test gave the reason's share.
+With about 500 labelled defects, a twenty-fifth of the marked parts labelled and a minimum of 3,000, release 5 asked for 44,989 more, and this release for 2,497.

@@ -61,3 +61,12 @@ A line without labels marks all that its baseline rejects, for as long as the ve
 Parts without a timely second opinion stay unmarked. Marking them would send up to fifteen parts in sixteen of an overloaded node to the inspectors, and all parts of a one-slot node.
 
 Seven cases of the benchmark, with 4 to 20 runs each on seed 6171, had no wrong decision before or after. Six gave the very same figures. The seventh, with one slot and `min_recall`, shipped in 5,175 minutes instead of 4,615 once [labelled defects counted in full](counts-that-decided.md). On 30 further runs it took 4,575 either way. The benchmark has no scores and no cap, so only the test above covers the bias.
+
+## What a tester found
+
+On real processes, a line got its cap after about 200 labelled defects, and kept it with one agent frozen and with the plant cut off. The cap lifted while an agent caught up after a pause or a lost disk.
+When that line then lost a tenth of its defects, 8 of the first 16 passed unmarked, until the suspicion. The hold came some seconds later. Simulated scores are all alike, so this is the case of marks by lot.
+
+Of 23 changes that each removed one rule, ten failed none of the related unit tests. One of those changes next to nothing, and an end-to-end test catches another. The other eight now have tests, among them the reading of release 5's weighted records.
+
+On seed 90417, 13 selections of the benchmark with 4 to 40 runs a case gave the same figures as release 5. No sound version was withdrawn in 200 runs. The benchmark has no frames, scores or cap, so this shows only that the gate's other rules are unchanged.

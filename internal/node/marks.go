@@ -11,28 +11,32 @@ import (
 // mark decides whether a verdict asks for its part to be inspected, and notes that in the job's record. It needs n.mu.
 func (n *node) mark(j *job, given *opinion, duty swap.Duty) {
 	r := &j.record
-	blind, alarmed := n.blind(j, given), !j.trial && n.counter(j.model).Alarmed()
-	r.Reinspect = n.verdictInDoubt(j, given) || blind || alarmed && !given.Reject || !n.trusted(j, given, duty)
+	disagrees, disputed := n.sampleDisagreement(j, given, duty)
+	blind, alarmed := n.blind(j, given, disputed), !j.trial && n.counter(j.model).Alarmed()
+	r.Reinspect = n.verdictInDoubt(j, given) || disputed || blind || alarmed && !given.Reject || !n.trusted(j, given, duty)
+	r.OverCap = disagrees && !r.Reinspect && duty.Marking == swap.MarkHighest
 	// What a version makes of a failed camera's frames is no fault of its own. A doubtful frame is usually sound, and so is
 	// a fair test if both versions get it.
 	r.Untrusted = j.duty.Newer != "" && (blind || alarmed || j.doubtfulFrame && j.second == nil)
-	for _, other := range j.opinions {
-		if other == given || other.slot.version != duty.Second || !other.ended() || other.err != nil && !other.failedOnContent() {
-			continue
-		}
-		// What a model fails on may be the very defect, as when a score overflows.
-		disagrees := gate.Reinspect(gate.OpinionOf(given.Reject), gate.OpinionOf(other.Reject || other.err != nil))
-		limit, score := duty.ReinspectCap, other.clarity()
-		switch duty.Marking {
-		case swap.MarkAll:
-			limit = 0
-		case swap.MarkByLot:
-			score = 0
-		case swap.MarkHighest:
-		}
-		r.Reinspect = n.stream(j.model).sampler.Part(limit, disagrees, score, rand.Float64()) || r.Reinspect
-		r.OverCap = disagrees && !r.Reinspect && duty.Marking == swap.MarkHighest
+}
+
+// sampleDisagreement reports whether the second opinion rejects a pass, and whether the cap lets it mark that. It needs n.mu.
+func (n *node) sampleDisagreement(j *job, given *opinion, duty swap.Duty) (disagrees, marks bool) {
+	other := j.opinionOf(duty.Second)
+	if other == nil || other == given || !other.ended() || other.err != nil && !other.failedOnContent() {
+		return false, false
 	}
+	// What a model fails on may be the very defect, as when a score overflows.
+	disagrees = gate.Reinspect(gate.OpinionOf(given.Reject), gate.OpinionOf(other.Reject || other.err != nil))
+	limit, score := duty.ReinspectCap, other.clarity()
+	switch duty.Marking {
+	case swap.MarkAll:
+		limit = 0
+	case swap.MarkByLot:
+		score = 0
+	case swap.MarkHighest:
+	}
+	return disagrees, n.stream(j.model).sampler.Part(limit, disagrees, score, rand.Float64())
 }
 
 // clarity is higher for a clearer reject.

@@ -89,3 +89,8 @@ func (t *Tracker) addLineAlarms(to *api.Account, s *rollout.State, id fleet.Plan
 	alarms, _ := t.LineAlarms(s, id, now)
 	to.Alarms = append(to.Alarms, slices.DeleteFunc(alarms, func(a api.LineAlarm) bool { return within[fleet.LineID(a.Scope)] == "" })...)
 }
+
+// hasBadFrames reports whether an alarm on a track's frames stands. Its parts then reach no count.
+func hasBadFrames(s *rollout.State, track fleet.TrackID) bool {
+	return slices.ContainsFunc(s.LineAlarms[track.Line.Plant()], func(a health.Alarm) bool { return a.TrackID == track && a.Sign.OfFrames() })
+}

@@ -184,6 +184,10 @@ func (in *inspection) whyIdle(line fleet.LineID, after time.Duration) string {
 	if in.rests(in.s, in.model, fleet.Scope(line)) {
 		return fmt.Sprintf("%s is not running the model %s: wait until it is, or %s", line, in.model, wayWithout(in.s, r, fleet.Scope(line), "excuse the line"))
 	}
+	if hasBadFrames(in.s, in.model.On(line)) {
+		return fmt.Sprintf("the frames of %s have raised an alarm, and its parts do not count until that ends: repair its camera, accept the change, or %s",
+			line, wayWithout(in.s, r, fleet.Scope(line), "excuse the line"))
+	}
 	if after == never {
 		return fmt.Sprintf("%s has not yet been seen to judge parts with %s", line, r.Version)
 	}

@@ -63,7 +63,10 @@ type Part struct {
 	ID      string
 	Version plan.Version
 	Reject  bool
-	Score   float32
+	// Disputed says that a second opinion has marked this pass. Its frame counts as a rejected one. Otherwise a version that
+	// passes unusual defects would raise an alarm on frames, under which no part is evidence against it.
+	Disputed bool
+	Score    float32
 	// Looks is by the name of the model's input, which is "" for a model with one.
 	Looks map[string]Look
 }
@@ -125,7 +128,7 @@ func (c *Counter) seeFrame(p Part, input string, look Look) (mark bool) {
 		counts = entry(&c.counts.Frames, input)
 	}
 	histograms := &counts.Passed
-	if p.Reject {
+	if p.Reject || p.Disputed {
 		histograms = &counts.Rejected
 	}
 	for f, value := range look.Values {
