@@ -34,6 +34,7 @@ func TestALostEndOfSessionsSparesASignOnAtAClosedHQ(t *testing.T) {
 	dana.login(b, "dana+release")
 	dana.exits(0, "hq", "force-start", "--reason", "the link is down")
 	dana.exits(1, "token", "create", "early", "--role", "viewer").says("while HQ was closed", "kestrel login")
+	dana.exits(1, "model", "publish", "--from", "v1", "--version", "v3", "--reason", "a copy").says("while HQ was closed")
 	dana.exits(0, "rollback", "v2")
 
 	dana.login(b, "dana+release")

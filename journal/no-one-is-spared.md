@@ -20,3 +20,7 @@ Such a session names the last run that HQ knew, and not the one that opens next.
 | **Let it neither administer nor publish once HQ is open** | Built. Those roles make what HQ could have to void. She signs on again for them |
 
 The rules cannot tell this session's entry from a thief's, so the test that had expected them to is now one on real processes, in which no such entry is made.
+
+## What a tester found
+
+`model publish --from` takes the operator's role, so such a session could still make a version, which a later restore would have dropped as a thief's. It is now refused too. Starting a rollout takes the publisher's role, and was refused although the manual did not say so.

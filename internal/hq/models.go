@@ -14,6 +14,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/signon"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 )
@@ -62,6 +63,10 @@ func (r rest) modelCalls() {
 		})
 	answer(r, r.operation("republish", "POST /v1/models/{version}/republish", operating, "Give a published model's bytes a new name"),
 		func(ctx context.Context, in *onVersion[api.RepublishRequest]) (api.Result, error) {
+			// It takes an operator, but makes a version as publishing does.
+			if r.outlivesClosing(callerOf(ctx).request, plan.Publisher) {
+				return api.Result{}, signon.ErrBetweenRuns
+			}
 			p := propose(ctx, &in.Body.Options, rollout.Republish{From: in.Body.From, Version: in.Version})
 			if m, known := r.machine.state().Models[in.Body.From]; known && !m.Deleted {
 				_, p.veto = r.secure(ctx, m.Bytes())

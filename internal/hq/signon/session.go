@@ -60,7 +60,7 @@ var (
 	// ErrEnded is the refusal of a session that has expired or been revoked, or that never was one.
 	ErrEnded = rpc.Errorf(http.StatusUnauthorized, "the sign-on has ended: sign in again, on the command line with kestrel login")
 	// ErrBetweenRuns is the refusal of a session whose tokens, webhooks and versions HQ could later take for a thief's.
-	ErrBetweenRuns = rpc.Errorf(http.StatusUnauthorized, "this sign-on began while HQ was closed, so it can no longer administer or publish: "+
+	ErrBetweenRuns = rpc.Errorf(http.StatusUnauthorized, "this sign-on began while HQ was closed, so it can no longer administer, publish or start a rollout: "+
 		"sign in again, on the command line with kestrel login")
 	// ErrEndedHere is the ErrEnded of a session that a replica with another clock or state may still take.
 	ErrEndedHere = fmt.Errorf("%w", ErrEnded)
