@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/config"
 	"kestrel/internal/fleet"
 	"kestrel/internal/platform/build"
 )
@@ -118,4 +119,33 @@ func TestASettingOfLevel1WaitsForEveryReplicaAndThenKeepsTheLastReleaseOut(t *te
 	m.run("fleet", "apply", m.file("views.yaml", m.fleetText(strings.Replace(onePlant, "nodes: 2", "nodes: 2, cameras: {views: 1, ids_come_round: true}", 1))))
 	m.boot("hq/3")
 	m.awaitWhole()
+}
+
+// Machines that are set up anew after a loss may come with the last release.
+func TestARestoreAtLevel1StopsNoReplicaOfTheLastRelease(t *testing.T) {
+	m := upOnLastRelease(t, setup{fleet: onePlant})
+	m.upgrade(replicas...)
+	m.upgradeCommands("desks")
+	m.kill("p01/site") // or HQ would catch up from it
+	m.run("fleet", "apply", m.file("views.yaml", m.fleetText(strings.Replace(onePlant, "nodes: 2", "nodes: 2, cameras: {views: 1}", 1))))
+	backup := filepath.Join(t.TempDir(), "hq.tar")
+	m.run("hq", "backup", backup)
+	m.wipe("hq")
+	for _, name := range replicas[1:] {
+		must(t, os.Remove(filepath.Join(m.Dir(), "machines", name, "upgraded")))
+	}
+	m.boot("hq")
+	m.awaitClosed("HQ is empty")
+	operator, err := config.LoadOperator(m.OperatorConfig())
+	must(t, err)
+	desk := m.file("desk.yaml", fmt.Sprintf("replicas: [%s]\nca: %s\ntoken: %s\n", operator.Replicas[0], operator.CA, operator.Token))
+	m.exits(1, "hq", "restore", backup, "--reason", "the disks are lost", "--config", desk).says("needs level 1", "hq/2 runs an earlier release")
+
+	m.step("a replica that is down does not stand in the way")
+	m.restartUpgraded("hq/2")
+	m.stopCleanly("hq/3")
+	m.exits(0, "hq", "restore", backup, "--reason", "the disks are lost", "--config", desk)
+	if level := m.fleetLevel(); level != 1 {
+		t.Errorf("the fleet is at level %d", level)
+	}
 }

@@ -65,8 +65,35 @@ The pieces of a stored copy first had a file of their own, so that an agent whic
 - A restore that is given while HQ installs a copy competes with that. One of the two fails with a reason, and can be repeated.
 - Replicas still send each other the whole state in one piece, and hold it in memory. Their limit and the backup's were 1 GiB, and are now that of the log's file, 2 GiB. Nothing near it was tried.
 
-## What is still too large
+## Giving up a long history
 
-When HQ gives up one of two histories, it keeps that one's changes as notes, in one entry. 100,000 of them took 38 MB, and an entry may have 32 MiB. Catching up never does this, since it gives nothing up.
+When HQ gives up one of two histories, it keeps that one's changes as notes. After `restore --replace` it keeps its versions too. All of that was one entry, which may have 32 MiB.
+100,000 notes took 38 MB. Versions reach the limit far sooner: with 2,200 that each had 16 kB of notes, HQ never opened after the restore, not even by force, and did not say why.
 
-No fix was built. An open HQ could commit the notes in batches, but a closed one may log nothing before the change that opens it. Compressing the entry would only move the limit. The cause goes once the history lies outside the state, so that a change can name it.
+| Option | Verdict |
+|---|---|
+| Compress the entry | It only moves the limit, and release 5 cannot read it |
+| Batches, always | The replaced state is dropped at the opening, and no plant need have a copy of it. A leader that died between two batches would lose the rest |
+| A snapshot, always | It closes an open HQ until half of its plants have called, and rollbacks would wait for that |
+| **An open HQ takes 4 MiB of notes and versions' records at a time** | Built. The first change has the rollbacks and revocations. HQ records only the heads that it has noted, so it goes on asking for the copy, also under a new leader |
+| **A closed HQ installs an opening that is too large as a snapshot** | Built. It is then as after a power cut just past that opening, and opens once more. A forced start holds for both |
+
+Neither needs a new format. The restore above now opens about 6 s after the plant's link is back, with all 2,203 versions.
+The first batches took 88 s for 100,000 changes, because each change was sought in the list of buried heads. With a set they take 11 s of a core in all, and a rollback can wait for one batch, about a second.
+
+## What a tester found
+
+A model that had written none of this tried it on real processes, with states of 6 to 35 MB.
+
+| Try | Result |
+|---|---|
+| `restore --replace` over a large state | **HQ never opened.** See above |
+| A backup of level 1, restored beside two replicas of release 5 | **Both exited,** and the command ended with an unknown outcome. It is now refused first. A dead replica does not stand in its way |
+| The leader killed or frozen, or all replicas killed, as HQ began to install a copy | HQ opened with every version. With a frozen leader that took 21 s |
+| A rollback or a restore at that moment | Both exited 0, and nothing was lost |
+| An open HQ meets a large conflicting copy over 10 Mbps, and its leader dies | It took the rollback and the notes. `--from-plant --replace` then kept both histories' versions |
+| An empty HQ of release 5, and copies of level 1 | It stayed closed, and the agents kept their copies |
+| An empty HQ with replicas of both releases, and agents of release 5 | It opened with every version |
+| Final totals from two agents, to two leaders, in virtual time | No figure changed |
+
+Each new test of copies was then run with its rule taken out, in 19 ways. They noticed 18. No test had shown that an HQ which has opened meanwhile installs no copy, and `TestAnOpenHQInstallsNoCopy` now does.

@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -87,7 +88,14 @@ func (s *server) openIfDue(ctx context.Context, t *tenure, now *committed) {
 	open.Run, open.Ended = newRun(), known.Ended
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
-	if _, err := s.commit(ctx, proposal{Request: open.Request(now.State), basis: now, opens: &opening{t.term, len(s.replicas)}}); err != nil {
+	req := open.Request(now.State)
+	_, err := s.commit(ctx, proposal{Request: req, basis: now, opens: &opening{t.term, len(s.replicas)}})
+	if errors.Is(err, errEntryTooLarge) {
+		slog.Warn("what HQ keeps of another history is too large for an entry, so it installs a snapshot and then opens")
+		if err := s.installOpening(ctx, now, req); err != nil {
+			slog.Error("cannot install the snapshot", "error", err)
+		}
+	} else if err != nil {
 		slog.Debug("HQ has not opened yet", "error", err)
 	}
 }

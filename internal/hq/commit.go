@@ -196,6 +196,8 @@ func (p proposal) decide(now *committed) (*entry, *settled, error) {
 	return &entry{Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Settled: answer}, answer, nil
 }
 
+var errEntryTooLarge = rpc.Errorf(http.StatusRequestEntityTooLarge, "the change is larger than the limit of %d MiB", replica.MaxEntry>>20)
+
 func (s *server) propose(ctx context.Context, e *entry) error {
 	if e.Opens == nil && e.Copy == nil && e.Rescue == nil && s.shut(s.machine.current.Load()) {
 		return errClosed
@@ -206,7 +208,7 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 		return err
 	}
 	if len(data) > replica.MaxEntry {
-		return rpc.Errorf(http.StatusRequestEntityTooLarge, "the change is larger than the limit of %d MiB", replica.MaxEntry>>20)
+		return errEntryTooLarge
 	}
 	result, err := s.log.Propose(ctx, data)
 	if err != nil {

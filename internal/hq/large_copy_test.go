@@ -6,11 +6,15 @@ package hq
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 )
 
@@ -67,4 +71,57 @@ func TestAnEmptyHQCatchesUpFromACopyThatNoMessageCouldHold(t *testing.T) {
 	c.await("a backup from the replica that has taken the state from the others", func() bool {
 		return c.client(c.token, 2).Backup(t.Context(), &backup, api.BackupQuery{}) == nil
 	})
+}
+
+// publishMany adds versions whose notes alone are more than an entry can hold.
+func (c *cluster) publishMany() (count int) {
+	const batches, each = 4, 600
+	notes := map[string]string{"notes": strings.Repeat("sixteen letters ", 1000)}
+	for batch := range batches {
+		c.await("HQ to grow", func() bool {
+			leader, _, _ := c.leader()
+			now, models := c.servers[leader].machine.current.Load(), map[plan.Version]api.ModelRecord{}
+			for i := range each {
+				m := now.Models["v2"]
+				m.Version, m.Metadata, m.Deleted = plan.Version(fmt.Sprint("old", batch*each+i)), notes, true
+				models[m.Version] = m
+			}
+			change := rollout.Change{After: now.Seq, Patches: []rollout.Patch{{Models: models}}}
+			return c.servers[leader].propose(c.Context(), &entry{Seq: now.Seq, Epoch: now.Epoch, Change: must(change.Encode())}) == nil
+		})
+	}
+	return batches * each
+}
+
+func TestHQOpensAfterARestoreThatKeepsMoreThanAnEntryHolds(t *testing.T) {
+	for _, forced := range []bool{false, true} {
+		t.Run(fmt.Sprint("forced=", forced), func(t *testing.T) {
+			c, ctx := newFleet(t), t.Context()
+			a := c.enrolAgent()
+			putBack := c.image()
+			a.reportUntilOpen()
+			c.publish("v3")
+			backup := c.backup()
+			putBack()
+			a.reportUntilOpen()
+			count := c.publishMany()
+			must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
+
+			must(c.restore(backup, true))
+			if forced {
+				must(c.admin.ForceStart(ctx, "the plant is cut off"))
+			} else {
+				a.reportUntilOpen()
+			}
+			c.await("the replaced history's notes", func() bool {
+				found, _ := c.admin.History(ctx, api.HistoryQuery{Search: "in another history: rolled back v2", Limit: 1})
+				return len(found) > 0
+			})
+			c.publish("v4")
+			leader, _, _ := c.leader()
+			if s := c.servers[leader].machine.state(); len(s.Models) != count+4 || !s.IsWithdrawn("v2") || s.Rescue != nil {
+				t.Errorf("HQ has %d versions of %d, and has withdrawn %v", len(s.Models), count+4, s.Withdrawn)
+			}
+		})
+	}
 }

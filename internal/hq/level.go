@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,12 +66,16 @@ func (all levels) lowest() int {
 	return level
 }
 
+func isSilent(a peerAnswer[replicaLevel]) bool {
+	return a.err != nil && rpc.StatusOf(a.err) != http.StatusNotFound
+}
+
 // check refuses a change that some replica may not understand.
 func (all levels) check(need rollout.Need) error {
 	var obstacles []string
 	for _, a := range all {
 		switch {
-		case a.err != nil && rpc.StatusOf(a.err) != http.StatusNotFound:
+		case isSilent(a):
 			obstacles = append(obstacles, a.silence())
 		case a.value.Level < need.Level:
 			obstacles = append(obstacles, a.replica.ID+" runs an earlier release")
@@ -81,6 +86,16 @@ func (all levels) check(need rollout.Need) error {
 	}
 	return refusal.Refused("%s needs level %d on every replica of HQ, but %s: upgrade and start them all, check 'kestrel hq replicas', and try again",
 		need.What, need.Level, strings.Join(obstacles, ", and "))
+}
+
+// checkRestoredLevel refuses a restore that a running replica would stop at. It must not need a dead one, which stops only itself
+// if it comes back on an earlier release.
+func (s *server) checkRestoredLevel(ctx context.Context, restored *rollout.State) error {
+	level := rollout.HighestLevel(restored)
+	if level <= rollout.HighestLevel(s.machine.state()) {
+		return nil
+	}
+	return slices.DeleteFunc(s.askLevels(ctx), isSilent).check(rollout.Need{Level: level, What: "this restore"})
 }
 
 // levelsUnknown is the outcome of a change that raises the fleet's level, while the replicas have not been asked.

@@ -57,13 +57,17 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		return s.restoreOver(current, backup, step, in)
 	}
 	if in.FromPlant != "" {
-		backup, err = s.borrow(ctx, in)
+		if backup, err = s.borrow(ctx, in); err == nil {
+			err = s.checkRestoredLevel(ctx, backup.State)
+		}
 	} else {
 		// A refusal comes before the models, which can take hours.
 		err = s.receiveBackup(ctx, tar.NewReader(c.stream), in, func(read *committed, seal bool) error {
 			backup, sealed = read, seal
-			_, err := over(s.machine.current.Load())
-			return err
+			if _, err := over(s.machine.current.Load()); err != nil {
+				return err
+			}
+			return s.checkRestoredLevel(ctx, backup.State)
 		})
 	}
 	if err != nil {
@@ -83,20 +87,16 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		nudge(s.shelf.wake)
 		return api.Result{Epoch: s.machine.state().Epoch, Summary: "HQ has every change of that already, and has taken only the model files that it lacked"}, nil
 	}
-	past := newMachine(s.founded)
-	err = s.log.Seed(ctx, past, func() (snapshot, last []byte, err error) {
+	err = s.seed(ctx, func(current *committed) (*committed, error) {
 		// During the upload HQ may have taken changes, or revoked the token.
-		if _, err = s.authorizeWithPeers(past.state(), c.request, plan.Admin); err != nil {
-			return nil, nil, err
+		if _, err := s.authorizeWithPeers(current.State, c.request, plan.Admin); err != nil {
+			return nil, err
 		}
-		next, err := over(past.current.Load())
-		if err != nil {
-			return nil, nil, err
+		next, err := over(current)
+		if err == nil {
+			slog.Warn("restoring HQ", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)
 		}
-		slog.Warn("restoring HQ", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", past.state().Epoch)
-		snapshot, err = next.encode()
-		last, _ = json.Marshal(nothing())
-		return snapshot, last, err
+		return next, err
 	})
 	if err != nil {
 		return api.Result{}, err

@@ -2,7 +2,6 @@ package hq
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -149,7 +148,7 @@ func (s *server) catchUp(ctx context.Context, t *tenure, in shownCopy, other *co
 	slog.Warn("taking a plant's copy of the log, which has more than HQ's own", "changes", other.Seq, "own_changes", now.Seq)
 	if size := in.Copy.Snapshot.Size + int64(in.Copy.PieceBytes()); size > maxCopyInEntry {
 		t.noteProgress(in.agent(), size, size, nil)
-		err := s.install(ctx, other)
+		err := s.installCopy(ctx, other)
 		if err != nil {
 			t.noteProgress(in.agent(), size, size, err)
 		}
@@ -162,29 +161,6 @@ func (s *server) catchUp(ctx context.Context, t *tenure, in shownCopy, other *co
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
 	return s.propose(ctx, &entry{Seq: now.Seq, Epoch: now.Epoch, Copy: snapshotCompressor.EncodeAll(text, nil)})
-}
-
-var errOvertaken = errors.New("HQ has opened or been restored meanwhile")
-
-// install makes a copy every replica's snapshot, as a restore does. HQ stays closed.
-func (s *server) install(ctx context.Context, other *committed) error {
-	// This ends the tenure, and so the agent's call, before it is done.
-	ctx, cancel := clock.Until(context.WithoutCancel(ctx), s.stopping)
-	defer cancel()
-	past := newMachine(s.founded)
-	err := s.log.Seed(ctx, past, func() (snapshot, last []byte, err error) {
-		current := past.current.Load()
-		if !s.lacks(current, other) || !current.YieldsTo(other.State) {
-			return nil, nil, errOvertaken
-		}
-		snapshot, err = current.caughtUp(*other).encode()
-		last, _ = json.Marshal(nothing())
-		return snapshot, last, err
-	})
-	if errors.Is(err, errOvertaken) {
-		return nil // HQ asks again if it must
-	}
-	return err
 }
 
 // takeCopy applies an entry's Copy.

@@ -4,10 +4,14 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/rpc"
@@ -95,4 +99,54 @@ func TestHQStoresNoSnapshotThatItHasNotSealed(t *testing.T) {
 	a.copy.Snapshot = must(store.Put(t.Context(), "snapshot", []byte("anything")))
 	_, err := a.push(store, 1, 10)
 	c.wantRefusal(err, http.StatusUnprocessableEntity, "damaged")
+}
+
+// A copy is read outside the log, so HQ may have opened, and acknowledged changes, by the time that it is installed.
+func TestAnOpenHQInstallsNoCopy(t *testing.T) {
+	c := newFleet(t)
+	leader, _, _ := c.leader()
+	earlier := c.servers[leader].machine.current.Load()
+	must(c.admin.Rollback(t.Context(), "v2", "", api.Options{}))
+	before := c.history()
+	must(0, c.servers[leader].installCopy(t.Context(), earlier))
+	must(0, c.servers[leader].installOpening(t.Context(), earlier, rollout.Open{Run: newRun()}.Request(earlier.State)))
+	if after := c.history(); !slices.Equal(before, after) {
+		t.Errorf("the history went from %q to %q", before, after)
+	}
+}
+
+func TestAnOpenHQAsksForACopyUntilItHasAllOfItsNotes(t *testing.T) {
+	const changes = 2500
+	c := newFleet(t)
+	a := c.enrolAgent()
+	putBack := c.image()
+	a.reportUntilOpen()
+	c.await("a long history", func() bool {
+		leader, _, _ := c.leader()
+		now := c.servers[leader].machine.current.Load()
+		var entries []*api.Entry
+		for i := range uint64(changes) {
+			entries = append(entries, &api.Entry{
+				Seq: now.Seq + 1 + i, Epoch: now.Epoch, Action: api.ActionNote, Summary: fmt.Sprint("lost ", i), Reason: strings.Repeat("why ", 500),
+			})
+		}
+		change := rollout.Change{After: now.Seq, Epoch: now.Epoch, Entry: entries[0], Notes: entries[1:]}
+		return c.servers[leader].propose(t.Context(), &entry{Seq: now.Seq, Epoch: now.Epoch, Change: must(change.Encode())}) == nil
+	})
+	a.fetchCopy()
+	putBack()
+	c.awaitClosed("waits for p01")
+	must(c.admin.ForceStart(t.Context(), "the plant is cut off"))
+	count := func(prefix string) int {
+		leader, _, _ := c.leader()
+		history := slices.Clone(c.servers[leader].machine.state().History)
+		return len(slices.DeleteFunc(history, func(e *api.Entry) bool { return !strings.HasPrefix(e.Summary, prefix) }))
+	}
+	c.await("every note", func() bool {
+		a.report(nil)
+		return count("in another history: lost ") == changes && !a.last.WantCopy
+	})
+	if got := count("took the rollbacks"); got != 2 {
+		t.Errorf("it took %d changes", got)
+	}
 }

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 )
 
 // Bury takes from a copy of another history what can only grow, and so needs no choice between the two.
+// It takes a long history's records only in part. HQ then still lacks the copy's head, and so asks for the copy again.
 type Bury struct {
 	Plant fleet.PlantID
 	Copy  *State `json:"-"`
@@ -24,7 +26,7 @@ func (c Bury) decide(d *draft) error { //nolint:unparam // Command needs the res
 		if c.Copy.Epoch >= d.Epoch {
 			d.leapPast(c.Copy.Epoch)
 		}
-		d.bury(c.Copy)
+		d.bury(c.Copy, maxRecordBytes)
 	}
 	return nil
 }
@@ -32,7 +34,11 @@ func (c Bury) decide(d *draft) error { //nolint:unparam // Command needs the res
 // notePrefix begins the summary of a change that is in the history only for the record.
 const notePrefix = "in another history: "
 
-func (d *draft) bury(dead *State) {
+// maxRecordBytes bounds the notes and records that an open HQ takes in one change, since a rollback waits for the entries before it.
+const maxRecordBytes = 4 << 20
+
+// bury takes all that the other history has ended, and about room bytes of what is only for the record.
+func (d *draft) bury(dead *State, room int) {
 	for v := range dead.Models {
 		d.keepGeneration(v, dead.Files(v))
 	}
@@ -51,7 +57,9 @@ func (d *draft) bury(dead *State) {
 	}
 	for v, m := range dead.Models {
 		m.Version = d.nameFor(v, dead.Files(v))
-		d.keepLostModel(m, dead.Files(v))
+		if room > 0 && d.keepLostModel(m, dead.Files(v)) {
+			room -= storedSize(m)
+		}
 	}
 	for _, plant := range slices.Sorted(maps.Keys(dead.Locals)) {
 		d.keepStops(plant, dead.Locals[plant], dead)
@@ -77,7 +85,7 @@ func (d *draft) bury(dead *State) {
 	d.keepAlarms(dead.Holds)
 	d.buryGuards(dead)
 	d.awaitIdle(dead.Enrolled())
-	d.keepAsNotes(dead)
+	d.keepAsNotes(dead, room)
 }
 
 // knowsAuthor reports whether the version is withdrawn, and HQ has more than a plant's plan to show for that.
@@ -88,12 +96,14 @@ func (s *State) knowsAuthor(v plan.Version) bool {
 }
 
 // keepLostModel records which files a withdrawn version of another history had, for its report.
-func (d *draft) keepLostModel(m api.ModelRecord, files plan.Files) {
+func (d *draft) keepLostModel(m api.ModelRecord, files plan.Files) (kept bool) {
 	// A record that only a plan has given names no publisher.
 	ours, known := d.Models[m.Version]
-	if (!known || ours.By == "" && d.Files(m.Version) == files) && d.IsWithdrawn(m.Version) && d.WithdrawnFiles().End(files) {
+	kept = (!known || ours.By == "" && d.Files(m.Version) == files) && d.IsWithdrawn(m.Version) && d.WithdrawnFiles().End(files)
+	if kept {
 		d.recordLost(m, files)
 	}
+	return kept
 }
 
 // recordLost records a version of another history, whose bytes HQ lacks.
@@ -102,8 +112,8 @@ func (d *draft) recordLost(m api.ModelRecord, files plan.Files) {
 	d.saveModel(m)
 }
 
-// keepAsNotes copies the other history's own entries, and remembers that it is buried.
-func (d *draft) keepAsNotes(dead *State) {
+// keepAsNotes copies the other history's own entries, oldest first, and remembers each as buried. It stops at about room bytes.
+func (d *draft) keepAsNotes(dead *State, room int) {
 	type identity struct {
 		time        int64
 		by, summary string
@@ -116,9 +126,12 @@ func (d *draft) keepAsNotes(dead *State) {
 	for _, e := range slices.Concat(d.History, d.notes) {
 		have[identify(e)] = true
 	}
-	heads, before := slices.Clone(dead.BuriedHeads), len(d.notes)
-	for _, e := range dead.Beyond(&d.State) {
-		heads = append(heads, headOf(e))
+	buried, before := plan.SetOf(d.BuriedHeads...), len(d.notes)
+	heads := without(dead.BuriedHeads, func(h plan.Head) bool { return buried[h] || d.Continues(h) })
+	entries := d.unburied(dead)
+	for ; len(entries) > 0 && room > 0; entries = entries[1:] {
+		e := entries[0]
+		heads, room = append(heads, headOf(e)), room-storedSize(e)
 		if id := identify(e); !have[id] {
 			d.notes = append(d.notes, &api.Entry{
 				Time: e.Time, By: e.By, Action: api.ActionNote, Version: e.Version, Summary: notePrefix + id.summary, Details: e.Details, Reason: e.Reason,
@@ -126,8 +139,22 @@ func (d *draft) keepAsNotes(dead *State) {
 			})
 		}
 	}
-	d.put(Patch{BuriedHeads: without(heads, d.Supersedes)})
+	d.put(Patch{BuriedHeads: heads})
 	d.detail("the other history's %s follow as notes", prose.Count(len(d.notes)-before, "change"))
+	if len(entries) > 0 {
+		d.detail("a later change takes the remaining %d", len(entries))
+	}
+}
+
+// unburied returns the other history's entries that this one neither shares nor has buried.
+func (d *draft) unburied(other *State) []*api.Entry {
+	buried := plan.SetOf(d.BuriedHeads...)
+	return without(other.Beyond(&d.State), func(e *api.Entry) bool { return buried[headOf(e)] })
+}
+
+func storedSize(record any) int {
+	data, _ := json.Marshal(record) // it has been in a snapshot
+	return len(data)
 }
 
 // keepRefusals adds the refusals of a lost history, or a replica's order for one of them would be decided anew.

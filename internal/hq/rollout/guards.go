@@ -12,7 +12,7 @@ import (
 
 // buryGuards takes over another history's freeze and two_people. It runs before that history counts as buried.
 func (d *draft) buryGuards(dead *State) {
-	theirs, ours := without(dead.Beyond(&d.State), func(e *api.Entry) bool { return d.Supersedes(headOf(e)) }), d.Beyond(dead)
+	theirs, ours := d.unburied(dead), d.Beyond(dead)
 	stands := func(sets, ends func(*api.Entry) bool) bool {
 		return slices.ContainsFunc(theirs, sets) || !slices.ContainsFunc(ours, ends)
 	}

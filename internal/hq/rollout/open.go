@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -96,7 +97,7 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 		d.keepAdditions(replaced)
 	}
 	for _, other := range dead {
-		d.bury(other)
+		d.bury(other, math.MaxInt) // all of it, since no plant need have a copy to show again
 	}
 	for _, replaced := range rescue.Aside {
 		d.keepGuards(replaced)

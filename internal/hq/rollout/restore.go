@@ -81,6 +81,19 @@ func (s *State) CatchUp(other *State) *State {
 	return &next
 }
 
+// StillClosed returns a state that an opening has made, for an HQ that must open once more. What admins have told the closed
+// one holds for that opening too.
+func StillClosed(opened, closed *State) *State {
+	next, r := *opened, closed.rescue()
+	next.Rescue = &Rescue{Picked: r.Picked}
+	if i := slices.IndexFunc(r.Steps, func(step RescueStep) bool { return step.Opens }); i >= 0 {
+		forced := r.Steps[i]
+		forced.Request = "" // the first opening may have answered it
+		next.Rescue.Steps = []RescueStep{forced}
+	}
+	return &next
+}
+
 // Restore returns the state of an HQ that takes a backup or a plant's copy, which its own history does not continue.
 // It is closed afterwards. If that drops changes of the present state, it needs replace.
 func (s *State) Restore(backup *State, step RescueStep, replace bool) (*State, error) {
