@@ -74,10 +74,17 @@ func (m *mes) awaitAnswer(id string, state api.PrepareState) {
 	awaitMessage(m.rig, m.answers, func(a mqtt.Readiness) bool { return a.ID == fmt.Sprint(id, " ", m.rounds) && a.State == state })
 }
 
-// correctionsStand corrects announcements at once, and while the nodes are frozen.
-func (m *mes) correctionsStand() {
+// correctOnceAnswered is correct for nodes of release 5, which rank two calls that are under way at once by their arrival.
+func (m *mes) correctOnceAnswered() {
+	m.rounds++
+	m.repeat("wrong", api.PrepareReady)
+	m.send("right")
+}
+
+// correctionsStand corrects announcements in the given way, and then at once while the nodes are frozen.
+func (m *mes) correctionsStand(correct func()) {
 	for range 2 {
-		m.correct()
+		correct()
 		m.repeat("right", api.PrepareReady)
 	}
 	for range 2 {
@@ -94,7 +101,7 @@ func (m *mes) correctionsStand() {
 
 func TestACorrectionStandsThroughFreezesRestartsAndLateRepeats(t *testing.T) {
 	m := up(t, setup{fleet: onePlant, model: simulatedFolders(t)(9)}).withMES()
-	m.correctionsStand()
+	m.correctionsStand(m.correct)
 
 	m.kill("p01/site/1", "p01/site/2")
 	m.boot("p01/site/1", "p01/site/2")
@@ -111,5 +118,6 @@ func TestACorrectionStandsThroughFreezesRestartsAndLateRepeats(t *testing.T) {
 func TestACorrectionStandsOnNodesOfTheLastRelease(t *testing.T) {
 	m := upOnLastRelease(t, setup{fleet: onePlant, model: simulatedFolders(t)(9)})
 	m.upgrade("hq/1", "hq/2", "hq/3", "p01/site/1", "p01/site/2")
-	m.withMES().correctionsStand()
+	s := m.withMES()
+	s.correctionsStand(s.correctOnceAnswered)
 }

@@ -20,6 +20,8 @@ These were reasoned through, and only the rule above was built.
 **An age can lie** if its message waits in a socket. So the agent first asks the node a question, and sends the list only once that is answered. A cut or freeze must then begin within that round trip, and the next call mends the date.
 
 **Nodes of release 5** still rank by arrival. A call for an older announcement gives them the later ones' names too, or only a question if those do not fit. `TestACorrectionStandsOnNodesOfTheLastRelease` runs that on real processes.
+That test first sent the correction at once too, and failed on starved cores: one node refused it, and the answer said so. A call for the wrong announcement can be under way before its agent hears the right one, and no agent can stop an old node from ranking it last.
+Giving each agent's calls their own id would make a lagging agent's wrong announcement look new as well. So beside old nodes the test now corrects once the first is answered, and at once only while they are frozen. That asks less. For new nodes nothing changed.
 It rests on one agent's list, so there a repeat that reaches only a restarted agent still counts as new after 8 s.
 
 **Cost.** One more round trip on the LAN for each call. A sender that returns to a product under the same id, within ten minutes, is refused and told to use a new one.
