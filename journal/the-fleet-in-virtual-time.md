@@ -31,6 +31,9 @@ and a station's `Dial` option.
 
 The profile is flat, so an idle fleet gets only about 100 virtual seconds from each real one. The cut of six hours is new, and runs without the race detector, which costs six times as much.
 
+The 129 tests passed 17 rounds in a row, on several commits and mostly beside other people's tests. Two rounds had the race detector, and one had eight busy loops on eight shared cores.
+In that one, our own limit of 400 s of real time ended five starved tests, which passed when we ran them again. We have not run 20 rounds beside 64 busy loops.
+
 ## What failed, and wrong guesses
 
 - **Perfect clocks made a deadlock that real ones break.** With a fixed latency, two line mates asked each other for the turn at the same instant,
@@ -58,3 +61,15 @@ and in TLS, and a call that was forgotten would make a test pass wrongly. The la
 The stages without real deadlines now run at the lowest priority beside the packages' tests and the real labs, and no longer hold those up.
 The tests of runners and pictures run one at a time, and every lab used to wait for them. They now have two stages of their own.
 The short chaos run shares the last row with the other two, and with the four tests that keep real deadlines. Every test that ran under the race detector still does.
+
+One whole run, on 16 cores that other work shared, took 39 minutes. No run on 32 cores has been timed for this entry.
+
+| Stages | Seconds |
+|---|---|
+| Yielding: the six hours, the virtual tests, the simulation, the statistics and the mutants | 748, 773, 795, 1,120 and 1,442 |
+| First row: packages, runners and pictures | 1,119, 582 and 293 |
+| Second row: the real labs | 875 |
+| Last row: deadlines and the three chaos runs | 257, 209, 319 and 329 |
+
+About 300 s of the packages' time was not spent in tests, and `-p` had limited the compiler to two packages at once. So that stage now compiles first, on every core.
+We kept the limit of 16 labs at once. One lab and one test of HQ failed in that run with signs of starvation, so more would be a risk. The goal of 20 minutes is probably missed by a few.
