@@ -58,7 +58,7 @@ and in TLS, and a call that was forgotten would make a test pass wrongly. The la
 
 ## CI
 
-The stages without real deadlines now run at the lowest priority beside the packages' tests and the real labs, and no longer hold those up.
+The stages without real deadlines run at the lowest priority beside the packages' tests. We first let them go on beside the real labs too. One lab's threads stood still in that overlap, so the labs wait for them again.
 The tests of runners and pictures run one at a time, and every lab used to wait for them. They now have two stages of their own.
 The short chaos run shares the last row with the other two, and with the four tests that keep real deadlines. Every test that ran under the race detector still does.
 
