@@ -118,3 +118,49 @@ func TestALateLineFetchesASmallCandidateLaterButALargeOneAndAFallbackAtOnce(t *t
 	hear(back)
 	fetches(back, "v0")
 }
+
+// Each of the two needs the other as cover, since the line has lost a node to the version. Neither is while both claim the turn.
+func TestOneOfTwoLineMatesThatAlwaysAskAtOnceFollowsALostOne(t *testing.T) {
+	const lost, third, tick = self, fleet.NodeID("p01/l01/n3"), 10 * time.Millisecond
+	for _, slots := range []bool{oneSlot, twoSlots} {
+		hq := serving(t, twoSlots)
+		hq.commit(func(_ *plan.Plan, line *plan.Line) {
+			line.Nodes = []fleet.Node{{ID: lost, OneSlot: slots}, {ID: mate, OneSlot: slots}, {ID: third, OneSlot: slots}}
+		})
+		var pair [2]*script
+		for i, id := range []fleet.NodeID{mate, third} {
+			s := &script{TB: t, now: time.Hour, plan: hq.plan, node: New(time.Hour, id, 1, 2, Memory{})}
+			s.step()
+			s.confirm()
+			s.loads("v1")
+			s.wait(time.Second)
+			s.node.Asked(s.now, poll.LineMate{ID: lost, Leaving: true, Claims: "v2"})
+			s.rollOut("v2")
+			pair[i] = s
+		}
+		loading := 0
+		for range (lostAfter + 5*time.Second) / tick {
+			for _, s := range pair {
+				s.wait(tick)
+				s.confirm()
+			}
+			var answers [2][]poll.LineMate
+			for i, s := range pair {
+				if s.orders.Ask.Nonce != 0 {
+					answers[i] = []poll.LineMate{pair[1-i].node.Asked(s.now, s.orders.Ask.Self)}
+				}
+			}
+			for i, s := range pair {
+				s.node.LineMatesAnswered(s.orders.Ask.Nonce, answers[i])
+			}
+		}
+		for _, s := range pair {
+			if s.orders.Load.Version == "v2" {
+				loading++
+			}
+		}
+		if loading != 1 {
+			t.Errorf("with one slot %v, %d nodes load the version, want 1", slots, loading)
+		}
+	}
+}
