@@ -113,6 +113,7 @@ func TestAnAgentThatIsCutOffFromItsPlantDoesNotSpeakForIt(t *testing.T) {
 	r.cut("p01/site/1")
 	r.run("rollout", "advance", "v2", "--reason", "so that agent 1 is behind")
 	r.awaitRollout("v2", api.Done, 0)
+	r.awaitNodes("p01", health.Current) // until the plan has crossed the link, both agents know as much
 	r.inPlant("p01", 0, "status").says("seen by p01/site/2")
 	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it misses cracks")
 	r.awaitServing("*", "v1")

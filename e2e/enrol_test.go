@@ -281,8 +281,12 @@ func TestARestoreBringsBackNoRevokedMachineAndNoRetiredKey(t *testing.T) {
 	r.run("hq", "rotate-key", "--reason", "practice")
 	r.run("machine", "revoke", node, "--reason", "its fan died")
 	r.replace(node, r.token("spare", plan.JoinNode, "--plant", "p01"))
+	// HQ still has the dead node's last report, so the fleet looks whole before the new one has enrolled.
+	r.awaitServing(node, "v1")
 	r.awaitWhole()
 	key := r.identity(node).KeyID()
+	r.awaitEnrolled(node, key)
+	r.awaitCopies()
 
 	r.wipe("hq")
 	r.boot("hq")
@@ -294,6 +298,40 @@ func TestARestoreBringsBackNoRevokedMachineAndNoRetiredKey(t *testing.T) {
 	r.run("machine", "list", node, "-o", "json").says(string(key))
 	r.publish("v2", goodModel)
 	r.trial("v2")
+}
+
+// awaitEnrolled waits until HQ lists the machine with the key.
+func (r *rig) awaitEnrolled(name string, key plan.KeyID) {
+	r.t.Helper()
+	r.await(func() error {
+		if listed := r.exitsQuietly(0, "machine", "list", name, "-o", "json").stdout; !strings.Contains(listed, string(key)) {
+			return fmt.Errorf("HQ lists %s", listed)
+		}
+		return nil
+	})
+}
+
+func TestANodeThatJoinsAsHQLosesItsDisksIsListedAfterTheRestore(t *testing.T) {
+	if inVirtualTime(t, TestANodeThatJoinsAsHQLosesItsDisksIsListedAfterTheRestore) {
+		return
+	}
+	r := up(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	backup := filepath.Join(r.Dir(), "backup.tar")
+	r.run("hq", "backup", backup)
+	r.run("hq", "rotate-key", "--reason", "practice")
+	r.run("machine", "revoke", node, "--reason", "its fan died")
+	token := r.token("spare", plan.JoinNode, "--plant", "p01")
+	r.replace(node, token)
+	r.awaitWhole()
+	r.wipe("hq")
+	r.boot("hq")
+	r.await(func() error {
+		_, err := r.Run(t.Context(), "hq", "restore", backup, "--reason", "all disks lost", "--replace")
+		return err
+	})
+	r.awaitServing(node, "v1")
+	r.awaitEnrolled(node, r.identity(node).KeyID())
 }
 
 func TestANodeOnEveryInterfaceFindsItsOwnAddress(t *testing.T) {

@@ -73,3 +73,17 @@ One whole run, on 16 cores that other work shared, took 39 minutes. No run on 32
 
 About 300 s of the packages' time was not spent in tests, and `-p` had limited the compiler to two packages at once. So that stage now compiles first, on every core.
 We kept the limit of 16 labs at once. One lab and one test of HQ failed in that run with signs of starvation, so more would be a risk. The goal of 20 minutes is probably missed by a few.
+
+## What a tester found
+
+A model that had written none of this tested it.
+
+- **The line mates' deadlock was the product's, and the jitter only hid it.** With a fixed latency of 50 µs, `TestSwapsGoOnWhenANodeAndThenItsAgentDieMidSwap` hung; with 100 µs every test passed.
+  A line that has lost a node to a first load lets another try only while a third stays. Two that claimed the turn at once saw nobody stay, so both dropped their claims, saw cover, and claimed again.
+  Release 5 has the same rule. On real machines it lasts only while the two are within one trip of each other, which we did not see. Now the earlier node keeps its claim.
+  A longer pause for the later node would not do, since the rest after a slow round would swallow it. The rules' own simulation missed this, even with a fixed latency.
+  By reading, two nodes can also give way in step while a third has judged no part with the new version. That ends with its first part, and we left it.
+- **Both timing races were the tests' own.** One asked the agents before the plan had reached either, and failed 10 of 20 runs with commands that start in 1 ms. The other failed 9 of 10 in virtual time.
+  Each now waits for what it assumed. In the second one's unlucky order, HQ lists the new node a moment after the restore, and a new test keeps that order.
+- **No test was eased.** Of the 129 moved tests, 88 are as in release 5, 40 differ only by new names, and one checks more. Each promise has at least six tests on real processes.
+  The seven tests that cannot be built with the race detector are all new, and `tools/test` names each. One that it did not name would never run.
