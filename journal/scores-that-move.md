@@ -59,3 +59,6 @@ Refusing a candidate whenever the runner's file has changed would cancel rollout
 
 **What held.** The ONNX example under a wrapper that scaled scores by 0.503: every verdict was marked, a minute of labels withdrew nothing, a rollback took 0.2 s, and undoing the change ended the marks.
 `rollback --to` loaded an old version under a runner without numbers. The PyTorch runner objected to all 14 further models that learn, and to none of 9 sound ones.
+
+**A second tester,** also a model, broke the mend for first loads with a restart. A one-slot line had moved scores, and a rollback took it to a version that it had not loaded since its upgrade. That was marked until the nodes restarted. It then passed defects unmarked, and was marked once the change was undone. A new product did the same.
+The doubt was only in memory, and ended when the rolled-back version left the plan. Such a first load is now saved as doubted, and stays marked until its scores change. A model that the change never affected therefore needs `forget-scores`. A node still trusts a first load that comes before any moved version's since its start.

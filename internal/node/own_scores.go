@@ -36,6 +36,8 @@ type firstLoad struct {
 	Digest plan.Digest          `json:"digest"`
 	Scores runtime.SampleScores `json:"scores"`
 	Runner string               `json:"runner,omitempty"`
+	// Doubted says that another version's scores had moved by then. These count as wrong, until a load gives others.
+	Doubted bool `json:"doubted,omitempty"`
 }
 
 // ownScores keeps the first loads, oldest first. The file is read anew each time, so that a running node does not bring
@@ -72,33 +74,40 @@ func (o *ownScores) check(load swap.Load, model runtime.Model) (moved error) {
 	now.Runner, _ = runtime.RunnerOf(model)
 	known := o.all()
 	i := slices.IndexFunc(known, now.sameFiles)
-	if i < 0 && o.anyMoved() {
-		return errors.New("this is its first load here, and another version's scores have moved")
+	first := i < 0 || known[i].Doubted && known[i].Scores.Differ(scores)
+	switch {
+	case first && o.anotherMoved(load):
+		now.Doubted, moved = true, errors.New("this is its first load here, and another version's scores have moved")
+	case first:
+	case known[i].Doubted:
+		moved = fmt.Errorf("its warm-up still gives %s, as when another version's scores had moved", now)
+	case known[i].Scores.Differ(scores):
+		moved = fmt.Errorf("its warm-up gives %s, and gave %s when this node first loaded it", now, known[i])
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if i < 0 {
-		o.unsaved = append(o.unsaved, now)
+	delete(o.moved, now.Digest)
+	// A candidate will not load, so status would not show what keeps further versions out.
+	if moved != nil && load.Candidate {
+		return moved
+	}
+	if first {
+		o.unsaved = append(slices.DeleteFunc(o.unsaved, now.sameFiles), now)
 		count, _ := o.added.Get()
 		o.added.Set(count + 1)
-		return nil
 	}
-	delete(o.moved, now.Digest)
-	if !known[i].Scores.Differ(scores) {
-		return nil
-	}
-	// A candidate will not load, so status would not show what keeps further versions out.
-	if !load.Candidate {
+	if moved != nil {
 		o.moved[now.Digest] = true
 	}
-	return fmt.Errorf("its warm-up gives %s, and gave %s when this node first loaded it", now, known[i])
+	return moved
 }
 
-func (o *ownScores) anyMoved() bool {
+// anotherMoved counts a version that has left the plan too, as in a rollback. It keeps no candidate out, since status would not say why.
+func (o *ownScores) anotherMoved(load swap.Load) bool {
 	o.mu.Lock()
 	moved := slices.Collect(maps.Keys(o.moved))
 	o.mu.Unlock()
-	return slices.ContainsFunc(moved, o.listed)
+	return slices.ContainsFunc(moved, func(d plan.Digest) bool { return d != load.Model.Digest && (!load.Candidate || o.listed(d)) })
 }
 
 func (f firstLoad) sameFiles(other firstLoad) bool { return f.Digest == other.Digest }
@@ -119,9 +128,7 @@ func (o *ownScores) all() (known []firstLoad) {
 		slog.Warn("cannot read the scores of earlier loads, so a changed runner may go unnoticed", "error", err)
 	}
 	for _, load := range unsaved {
-		if !slices.ContainsFunc(known, load.sameFiles) {
-			known = append(known, load)
-		}
+		known = append(slices.DeleteFunc(known, load.sameFiles), load)
 	}
 	return known
 }
@@ -150,7 +157,7 @@ func (o *ownScores) save() error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.unsaved = slices.DeleteFunc(o.unsaved, func(load firstLoad) bool { return slices.ContainsFunc(known, load.sameFiles) })
+	o.unsaved = slices.DeleteFunc(o.unsaved, func(load firstLoad) bool { return slices.Contains(known, load) })
 	return nil
 }
 
