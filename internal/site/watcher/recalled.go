@@ -65,6 +65,17 @@ func (t *track) shown() []linewatch.Alarm {
 	return append(own, slices.DeleteFunc(slices.Clone(t.recalled), func(a linewatch.Alarm) bool { return hasSign(own, a.Sign) })...)
 }
 
+// guidance has the recalled alarms on frames too, so that the nodes mark their passes. No agent takes an alarm from that list.
+func (t *track) guidance() linewatch.Guidance {
+	g := t.Guidance()
+	for _, a := range t.recalled {
+		if a.Sign.OfFrames() && !hasSign(g.Alarms, a.Sign) {
+			g.Alarms = append(g.Alarms, a)
+		}
+	}
+	return g
+}
+
 // endRecalled ends those that a new entry would end if they were the track's own, and names them in an acceptance.
 func (t *track) endRecalled(now time.Duration, e *linewatch.Entry) {
 	t.recalled = slices.DeleteFunc(t.recalled, func(a linewatch.Alarm) bool {

@@ -159,7 +159,7 @@ func (w *Watcher) takeCounts(_ context.Context, from pki.Name, c linewatch.Count
 	t.noteCopies(c.Known.Standing())
 	t.Add(now, time.Now().UTC(), c)
 	w.announce(id, now)
-	return t.Guidance(), nil
+	return t.guidance(), nil
 }
 
 // Acceptances returns what people have accepted on each track.
