@@ -43,3 +43,7 @@ Two other rules were reasoned through. Withholding `ok` while a cabinet is down 
 **What held.** A failed challenge beside a frozen or split agent, and an alarm through an upgrade of HQ and of one agent, beside nodes of release 5.
 
 **What stays.** A plant that cannot reach HQ has no such witness. Spares with empty disks count as heard. A cut between an agent and its line still takes 10 s to show.
+
+**A second tester,** also a model, found that a recalled `frames_faded` marked no pass: 830 of 830 were unmarked while the watch said that all were. The nodes now hear of recalled alarms on frames.
+Two cases are [open](../docs/known-issues.md#lines). An end names the failed challenges that it follows, and HQ does not know their ids, so a recalled alarm returns with its machines. A node that leaves the fleet file no longer counts as silent, so its alarm ends.
+One alarm stood through three runs of 200 s with random kills, freezes and changes of leader, and others through old disks, restores, an upgrade and the way back.

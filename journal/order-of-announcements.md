@@ -34,3 +34,5 @@ A model that had written none of this sent MQTT announcements without ids, on re
 An agent now passes on an answered announcement without an id once, if another came within the 10 s before it. Doing that for every one would undo a correction that was given by command meanwhile.
 
 **What held.** A correction by command beside a frozen agent, and a burst of 131 with ids. Without ids, a return to a displaced product is refused until its first announcement has been answered, which takes about 8 s. Release 5 refused the right product in 4 of 6 rounds without ids, and this release in none of the same 6. With one of its agents or nodes left, the burst ended wrongly too.
+
+**A second tester,** also a model, froze one agent for 1 to 3 s before both announcements. Without ids, 10 of 103 rounds still went wrong: nine unloaded the right product for a moment, and one refused it. Release 5 failed in 14 of 28. With ids, none of 49 did. That is [open](../docs/known-issues.md#lines).
