@@ -86,6 +86,8 @@ type rig struct {
 	began   time.Time
 	cameras *cameras
 	started map[plan.Version]bool
+
+	logStations sync.Once
 }
 
 // up starts a lab, and makes the test parallel. When the test ends it checks the verdicts and the logs, and stops the lab.

@@ -75,6 +75,7 @@ func (r *rig) partWaitsIn(node fleet.NodeID) error {
 		time.Sleep(100 * time.Millisecond)
 	}
 	r.t.Logf("%s has no part in hand: if it owes one, a thread must have stood still", node)
+	r.logStations.Do(func() { r.t.Logf("the stations of this process are here:\n%s", stationStacks()) })
 	return nil
 }
 
@@ -122,4 +123,12 @@ func TestALookIntoANodeFindsThePartThatWaitsThere(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// stationStacks shows a part that is held up on the camera's side.
+func stationStacks() string {
+	var all strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&all, 1)
+	stacks := slices.DeleteFunc(strings.Split(all.String(), "\n\n"), func(stack string) bool { return !strings.Contains(stack, "traffic.(*camera)") })
+	return strings.Join(stacks, "\n\n")
 }

@@ -44,3 +44,8 @@ So a line that is only a little too fast for its version has all its parts marke
 
 A second tester, also a model, found two [open](../docs/known-issues.md#lines) cases. A blind candidate that came while the slow version rested passed about 340 defects unmarked, and was held after 53 s. Release 5 held it within 16 s, after 74. And under a hold no fallback is loaded, so over half of the parts went unjudged.
 Rollbacks of either version, stop orders, `--to`, a way back, changeovers and restarts all gave the right marks.
+
+## A candidate beside the stand-in
+
+A later tester started a rollout while the slow version rested. The candidate's second opinion was then the older stand-in's, and about 340 defects that only the slow version finds passed unmarked, where release 5 passed 74.
+Such a candidate now marks its verdicts. The gate still compares it with the stand-in, and [withholding that opinion has failed before](bugs/stand-in-is-the-incumbent.md). This mend has a test of the rule, and no run on real processes.

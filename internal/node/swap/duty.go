@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/plan"
@@ -53,6 +54,8 @@ func (t *Track) duty() Duty {
 		d.Second = offer.Version
 		if offer.Version == t.serving {
 			d.Second, d.Baseline = d.Fallback, newest(c.older(served)).Version
+			// A stand-in's opinion cannot mark the defects that only the baseline finds.
+			d.Reinspect = d.Reinspect || d.Second != "" && d.Second != d.Baseline && slices.Contains(t.history.GivenUp, d.Baseline)
 		}
 		if offer.Unwatched {
 			d.ReinspectCap, d.Marking = offer.MaxReinspect(), MarkByLot

@@ -6,7 +6,8 @@ import (
 	"kestrel/internal/platform/knownissue"
 )
 
-func TestACandidateThatComesWhileASlowVersionRestsIsComparedWithItOrMarked(t *testing.T) {
+// dutyBesideASlowVersion is that of a node which takes v3 while v1 stands in for v2.
+func dutyBesideASlowVersion(t *testing.T) Duty {
 	s := onV2(t)
 	s.track().SlowedDown(s.now, "v2")
 	s.step()
@@ -16,8 +17,18 @@ func TestACandidateThatComesWhileASlowVersionRestsIsComparedWithItOrMarked(t *te
 	s.step()
 	s.marks("v1", true)
 	s.try("v3")
-	d := s.orders.Duties[""]
-	knownissue.Expect(t, d.Version != "v3" || d.Second == "v2" || d.Reinspect, "the node has the duty %+v", d)
+	return s.orders.Duties[""]
+}
+
+func TestTheGateComparesNoCandidateWithASlowVersionsStandIn(t *testing.T) {
+	d := dutyBesideASlowVersion(t)
+	knownissue.Expect(t, d.Version != "v3" || d.Second != "v1", "the node has the duty %+v", d)
+}
+
+func TestACandidateThatComesWhileASlowVersionRestsIsComparedWithItOrMarked(t *testing.T) {
+	if d := dutyBesideASlowVersion(t); d.Version == "v3" && d.Second != "v2" && !d.Reinspect {
+		t.Errorf("the node has the duty %+v", d)
+	}
 }
 
 func TestASlowVersionHasAFallbackToLeaveForUnderAHold(t *testing.T) {
