@@ -82,7 +82,8 @@ func startShapeless(ctx context.Context, command supervisor.Command, e *exchange
 		return nil, err
 	}
 	misread := e.output.misreads(e.sampleShape)
-	if candidate {
+	// A single value cannot be read in the wrong place.
+	if candidate && e.sampleShape[0] > 1 {
 		misread = cmp.Or(misread, errShapeless)
 	}
 	if misread != nil {

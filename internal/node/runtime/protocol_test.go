@@ -147,3 +147,12 @@ func TestACandidateNeedsARunnerThatNumbersItsReplies(t *testing.T) {
 	_, err := LoadCandidate(t.Context(), fakeFolder(t, ""), node)
 	wantError(t, err, "does not number its replies")
 }
+
+func TestACandidateWithOneValueNeedsNoShape(t *testing.T) {
+	m, err := LoadCandidate(t.Context(), folder(t, `{"runtime": "fake", "file": "pid",
+		"input": {"name": "x", `+oneNumber+`}, "output": {"name": "y", "index": 0, "reject_above": 0.5}}`), node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = m.Close()
+}
