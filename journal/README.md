@@ -216,6 +216,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 - [Finding flaky tests before CI does](finding-flaky-tests.md)
 - [Checking the promises again](checking-the-promises-again.md)
+- [Regression scripts that release 6 outdates](scripts-that-release-6-outdates.md)
 - [Leads on the clients and connectors](leads-on-the-connectors.md)
 - [Tests on starved cores](tests-on-starved-cores.md)
 - [CI runs its stages side by side](stages-side-by-side.md)
