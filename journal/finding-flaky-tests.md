@@ -136,3 +136,13 @@ A model that had not written them found the corrections right. The old and new c
 `TestAnHQThatHasLostChangesReplacesNoBackup` failed once on starved cores: the restore had "no answer from hq/2 and hq/3". A restore asks silent replicas again, and knew silence by the 2 s that it lasts.
 But a replica first calls back to check its caller, and refuses if that takes 1 s. So slowness came back as a quick refusal, and the restore gave up. It now asks again after either.
 Eight runs on two cores did not show it. `TestSeedAsksAgainIfAReplicaWasTooSlowToCallBack` gives the same message without the fix; that this was the failed run's cause is inferred.
+
+## A correction that was sent too early
+
+`TestARestoreDisputesNoCorrectionThatTheOtherAgentTakesMeanwhile` timed out once on a quiet machine. It sends a further correction to one agent, and had not waited for that agent to copy the restored label.
+A correction replaces only the labels that its agent has, so the dispute rightly stayed. It passed 44 runs as it was. With each copying delayed by 2 s it hung in one of six, and with the wait in none.
+
+## A part that no node has
+
+In two runs on 16 cores, with 16 labs at once, one browser test each failed the check for hung nodes. Both nodes of one line owed parts while they answered other calls, and neither had a part in hand.
+So the parts seem to have been held up in the test's own process, by that line's station. We found no cause, and left the check as it is. The next such failure logs the stations' stacks.

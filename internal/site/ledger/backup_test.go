@@ -345,6 +345,7 @@ func TestARestoreDisputesNoCorrectionThatTheOtherAgentTakesMeanwhile(t *testing.
 	p.start(a)
 	p.awaitPull(a, b)
 	stands := p.standsAsDefective(a, 1)
+	p.awaitPull(b, a) // a correction replaces only the labels that its agent has
 	correct(true)
 	p.await("a further correction to stand", func() bool { return p.standsAsDefective(a, 1) })
 	knownissue.Expect(t, stands, "the newer correction is disputed")
