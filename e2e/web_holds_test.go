@@ -52,8 +52,9 @@ func TestTheWaiverOfALaterWaveNamesAnEarlierPlantsHoldAndEndsItInThePersonsName(
 	line := r.product("inspect", nil)
 	passes := func(id string) bool {
 		v, err := line.Judge(t.Context(), id, oip.Bytes([]byte("G"+id)))
-		return err == nil && !v.Reject
+		return err == nil && !v.Reject && !v.Reinspect
 	}
+	// Repeats of a part on which the versions disagree would ring the alarm before the first wave has passed.
 	id := rand.Text()
 	r.awaitStatus(func(s api.FleetView) error {
 		if !passes(id) {

@@ -140,9 +140,14 @@ Eight runs on two cores did not show it. `TestSeedAsksAgainIfAReplicaWasTooSlowT
 ## A correction that was sent too early
 
 `TestARestoreDisputesNoCorrectionThatTheOtherAgentTakesMeanwhile` timed out once on a quiet machine. It sends a further correction to one agent, and had not waited for that agent to copy the restored label.
-A correction replaces only the labels that its agent has, so the dispute rightly stayed. It passed 44 runs as it was. With each copying delayed by 2 s it hung in one of six, and with the wait in none.
+A correction replaces only the labels that its agent has, so the dispute rightly stayed. It passed 44 runs as it was. With each copying delayed by 2 s it hung in one of six, and with the wait in none. That this was the failed run's cause is inferred.
 
 ## A part that no node has
 
 In two runs on 16 cores, with 16 labs at once, one browser test each failed the check for hung nodes. Both nodes of one line owed parts while they answered other calls, and neither had a part in hand.
 So the parts seem to have been held up in the test's own process, by that line's station. We found no cause, and left the check as it is. The next such failure logs the stations' stacks.
+
+## A full disk, and a part that rang the alarm
+
+Builds in many checkouts had filled the disk with 70 GB of Go's cache. An agent then refused reference images, as it should, and a node stored no further model, probably for the same reason.
+In that run `TestTheWaiverOfALaterWave…` also got its hold before the first wave had passed. While it waits, it repeats a part that the candidate passes, and by reading, that rings the alarm if the baseline happens to reject it. It now repeats only an unmarked pass. We did not reproduce that failure.

@@ -83,7 +83,7 @@ func startShapeless(ctx context.Context, command supervisor.Command, e *exchange
 	}
 	misread := e.output.misreads(e.sampleShape)
 	// A single value cannot be read in the wrong place.
-	if candidate && e.sampleShape[0] > 1 {
+	if candidate && e.sampleShape[0] != 1 {
 		misread = cmp.Or(misread, errShapeless)
 	}
 	if misread != nil {

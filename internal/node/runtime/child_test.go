@@ -91,6 +91,8 @@ func loadFake(order runner.Load) (runner.Infer, error) {
 		time.Sleep(time.Hour)
 	case "objects":
 		return inferFake, runner.Objection("it is in training mode")
+	case "no values":
+		return func([]byte) ([]float32, error) { return nil, nil }, nil
 	case "two values":
 		return func([]byte) ([]float32, error) { return []float32{0, 0}, nil }, nil
 	case "planes":

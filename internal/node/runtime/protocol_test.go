@@ -156,3 +156,12 @@ func TestACandidateWithOneValueNeedsNoShape(t *testing.T) {
 	}
 	_ = m.Close()
 }
+
+// A detector may find nothing in the warm-up's noise.
+func TestACandidateWithNoValuesNeedsItsOutputsShape(t *testing.T) {
+	m, err := LoadCandidate(t.Context(), folder(t, `{"runtime": "fake", "file": "pid", "options": {"load": "no values"},
+		"input": {"name": "x", `+oneNumber+`}, "output": {"name": "y", "reduce": "max", "classes": ["scratch", "pit"], "reject_above": 0.5}}`), node)
+	if wantError(t, err, "needs a runner of protocol 2"); err == nil {
+		_ = m.Close()
+	}
+}
