@@ -30,5 +30,7 @@ Two opposite *first* labels stay disputed. Neither was meant to replace the othe
 
 A second model restored real agents, each in turn and one twice, with and without the nodes' records. Newer corrections and a newer mapping stayed in force, and a correction between the two restores was not undone.
 
-Two cases end in a dispute, which the queue shows and a further correction ends. The restore cannot write again what the other agent takes while this one is stopped. Only a rule of order that both agents share would cover that.
-And if a late retry of one of the backup's corrections follows a newer correction on the new disk, the two are disputed. The newer one's copy would have to name the retry, and two restores could then write different entries under one number.
+A late retry of one of the backup's corrections made the restore think that the disk had had that correction all along, so a newer one was disputed. We had expected the fix to need copies that name the retry. It was enough to ask whether the disk has the backup's own entry, and not only its key.
+
+One case still ends in a dispute. The restore cannot write again what the other agent takes while this one is stopped. No label is lost and none counts wrongly: the queue shows the part, and a further correction ends it.
+We weighed copying such corrections as they are pulled. A third correction, taken before its agent has the copy, would then be disputed by that copy. Only a rule of order that both agents share would cover it, and that rule would rest on their clocks.

@@ -52,7 +52,7 @@ A model that had written none of this tried it on real processes.
 | A version that was rolled out after the change passed defects unmarked, while status said that verdicts were marked. Once the change was undone, that version no longer loaded | Its first load was taken as right, although the version beside it had just moved | While a good version has moved, a first load counts as moved, and is not saved |
 | HQ got a foreign runner's stated version and its scores | They were in the error of a refused candidate | HQ gets one fixed sentence, and the node logs the rest |
 | A node that was off during an acceptance later learned a lost region, and passed defects unmarked. Release 5 marked them | Its five minutes began when it heard of the acceptance | They begin at the agents' last answer before it, so no two clocks are compared. A node that has had no such answer takes its line mates' sizes |
-| A plant's `never` was still lost on a line, if the line's threshold had been published first | The second model was the same on that line, and so was spared | Only a model that itself turned the class on spares another. Release 5 did not note that, so any model of its own still does |
+| A plant's `never` was still lost on a line, if the line's threshold had been published first | The second model was the same on that line, and so was spared | Only a model that itself turned the class on spares another. Release 5 did not note that, so a model of its own spares only one that leaves the plant's thresholds alone too |
 
 **Open.** If a runner is replaced and the node is not restarted, the baseline runs under the old one, and the next candidate has its first load under the new. The gate then charges the candidate with the runner's misses.
 Refusing a candidate whenever the runner's file has changed would cancel rollouts after every sound upgrade. Loading the baseline again before each candidate would show it, but doubles the loads of a rollout. Neither was built.

@@ -46,5 +46,5 @@ A node whose file lists one agent of two now marks its verdicts after a boot wit
 - **A router with two addresses, which took connections at both, still stopped every rollback.** Only a name's last failed handshake was remembered, so the two took turns ahead of the address that had worked. Each failure is now remembered.
 - A router with one address cost no rollback more than 4 s, whether it closed its connections or kept them in silence.
 - A node whose two names led to one agent marked all its verdicts. It stopped 20 s after the name was mended, with no restart.
-- **Open:** if `listen` names a host, and the wrong answer is a loopback address, the machine opens its port there. To prefer the address that has worked would ignore a real move between two of the machine's addresses.
+- If `listen` named a host, and the wrong answer was a loopback address, the machine opened its port there. To prefer the address that has worked would ignore a real move between two of the machine's addresses, so only loopback addresses go last. The cost: a name that is moved to loopback on purpose keeps its old address, and `localhost` is the way to say that.
 - The test of SIGHUP fails without its fix.

@@ -29,9 +29,7 @@ type ModelNeeds struct {
 	Thresholds []fleet.Scope `json:"thresholds,omitempty"`
 	// Revivals lists the lines whose one threshold for all classes turns on a class that their plant has set to never.
 	Revivals []fleet.LineID `json:"revivals,omitempty"`
-	// RevivalsNoted is false for a model without classes, and for one that release 5 or an earlier one published.
-	RevivalsNoted bool   `json:"revivals_noted,omitempty"`
-	Tuning        Tuning `json:"tuning,omitzero"`
+	Tuning   Tuning         `json:"tuning,omitzero"`
 }
 
 // Tuning tells where two versions that differ only in their thresholds can give different verdicts.

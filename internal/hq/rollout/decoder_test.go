@@ -6,7 +6,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestNewFilesThatTakePicturesMustNameTheirDecoder(t *testing.T) {
@@ -32,7 +31,7 @@ func TestAPlantsNewNeverIsNotPublishedUnderALinesOldThreshold(t *testing.T) {
 	s := founded(t, grid(1, 1))
 	needs := func(inPlant string, revivals ...fleet.LineID) api.ModelNeeds {
 		overrides := map[fleet.Scope]string{"p01": inPlant, "p01/l01": "a"}
-		return api.ModelNeeds{Revivals: revivals, RevivalsNoted: true, Tuning: api.Tuning{Base: plan.Digest{1}, Overrides: overrides}}
+		return api.ModelNeeds{Revivals: revivals, Tuning: api.Tuning{Base: plan.Digest{1}, Overrides: overrides}}
 	}
 	s = commit(t, s, PublishChecked{Publish: publish("old"), Needs: needs("on")})
 	says(t, s, PublishChecked{Publish: publish("v9"), Needs: needs("never", "p01/l01")}, ErrBadInput, "p01/l01 would turn on a class")
@@ -43,7 +42,6 @@ func TestAPlantsNewNeverIsNotPublishedOverAModelOfRelease5(t *testing.T) {
 		return api.Tuning{Base: plan.Digest{1}, Overrides: map[fleet.Scope]string{"p01": inPlant, "p01/l01": "a"}}
 	}
 	s := commit(t, founded(t, grid(1, 1)), PublishChecked{Publish: publish("old"), Needs: api.ModelNeeds{Tuning: tuning("on")}})
-	needs := api.ModelNeeds{Revivals: []fleet.LineID{"p01/l01"}, RevivalsNoted: true, Tuning: tuning("never")}
-	_, _, err := s.Enact(request(PublishChecked{Publish: publish("v9"), Needs: needs}))
-	knownissue.Expect(t, err != nil, "it is published, and the line still rejects for that class")
+	needs := api.ModelNeeds{Revivals: []fleet.LineID{"p01/l01"}, Tuning: tuning("never")}
+	says(t, s, PublishChecked{Publish: publish("v9"), Needs: needs}, ErrBadInput, "p01/l01 would turn on a class")
 }

@@ -75,8 +75,11 @@ func (c PublishChecked) decide(d *draft) error {
 	}
 	for _, line := range c.Needs.Revivals {
 		// A model that was published so keeps its verdicts, and can still be tuned elsewhere.
+		// A record of release 5 lists no such lines, but the same thresholds for the line and its plant show it too.
+		plant := fleet.Scope(line.Plant())
 		wasSo := func(m *api.ModelRecord) bool {
-			return m.Needs.Tuning.SameOn(c.Needs.Tuning, line) && (!m.Needs.RevivalsNoted || slices.Contains(m.Needs.Revivals, line))
+			samePlant := m.Needs.Tuning.Overrides[plant] == c.Needs.Tuning.Overrides[plant]
+			return m.Needs.Tuning.SameOn(c.Needs.Tuning, line) && (samePlant || slices.Contains(m.Needs.Revivals, line))
 		}
 		if len(d.catalogue(wasSo)) == 0 {
 			return BadInput(`in model.json, the one threshold of %s would turn on a class that its plant sets to "never": `+

@@ -136,7 +136,6 @@ func (s *childSpec) needs() api.ModelNeeds {
 	for _, o := range s.overrides {
 		needs.Thresholds = append(needs.Thresholds, o.scope)
 	}
-	needs.RevivalsNoted = len(s.output.classes) > 0
 	for _, r := range s.revivals() {
 		needs.Revivals = append(needs.Revivals, r.line)
 	}

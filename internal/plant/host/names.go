@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -157,6 +158,8 @@ func (m *Machine) Listen(ctx context.Context, address string) (net.Listener, err
 	}
 	// As net.Listen would, it prefers IPv4. An address that is not this machine's comes from a wrong answer.
 	slices.SortStableFunc(addresses, func(a, b string) int { return strings.Count(a, "[") - strings.Count(b, "[") })
+	// No other machine reaches a loopback address, so one that has worked comes before it.
+	addresses = slices.Concat(slices.DeleteFunc(slices.Clone(addresses), isLoopback), addresses)
 	var listener net.Listener
 	for _, at := range addresses {
 		if listener, err = wire.Listen(at); err == nil {
@@ -167,6 +170,11 @@ func (m *Machine) Listen(ctx context.Context, address string) (net.Listener, err
 		}
 	}
 	return rawListener{listener}, err
+}
+
+func isLoopback(address string) bool {
+	at, err := netip.ParseAddrPort(address)
+	return err == nil && at.Addr().IsLoopback()
 }
 
 // LearnNames looks up the hosts among the addresses now, so that they can be reached when the name server cannot.

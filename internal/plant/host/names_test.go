@@ -13,7 +13,7 @@ import (
 
 	"kestrel/internal/pki"
 	"kestrel/internal/pki/pkitest"
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/platform/wire"
 	"kestrel/internal/rpc"
 )
 
@@ -106,25 +106,41 @@ func TestAMachineOpensItsPortAfterAWrongAnswerForItsOwnName(t *testing.T) {
 	}
 }
 
+// anyAddress lets a machine listen at every address, and notes the last one.
+type anyAddress struct {
+	wire.Network
+	opened string
+}
+
+func (n *anyAddress) Listen(address string) (net.Listener, error) {
+	n.opened = address
+	return net.Listen("tcp", "127.0.0.1:0")
+}
+
 func TestAMachineKeepsItsPortOpenToThePlantIfItsNameLeadsToLoopback(t *testing.T) {
-	const own, loopback = "127.0.0.2", "127.0.0.1" // the first stands for its address in the plant
+	const own, moved = "192.0.2.7", "192.0.2.8"
+	network := &anyAddress{}
+	wire.Simulate(network)
+	defer wire.Simulate(nil)
 	path := filepath.Join(t.TempDir(), "names")
-	var opened string
-	for _, answer := range []string{own, loopback} {
+	for _, start := range []struct{ answer, want string }{
+		{"127.0.0.1", "127.0.0.1"}, {own, own}, {"127.0.0.1", own}, {"127.0.1.1", own}, {"::1", own}, {moved, moved},
+	} {
 		n, err := loadNames(path)
 		if err != nil {
 			t.Fatal(err)
 		}
-		n.lookup = func(context.Context, string) ([]string, error) { return []string{answer}, nil }
+		n.lookup = func(context.Context, string) ([]string, error) { return []string{start.answer}, nil }
 		if _, err := n.refresh(t.Context(), "agent.plant.example"); err != nil {
 			t.Fatal(err)
 		}
-		listener, err := (&Machine{names: n}).Listen(t.Context(), "agent.plant.example:0")
+		listener, err := (&Machine{names: n}).Listen(t.Context(), "agent.plant.example:7")
 		if n.close(); err != nil {
-			t.Skipf("this machine has no second loopback address: %v", err)
+			t.Fatal(err)
 		}
-		opened, _, _ = net.SplitHostPort(listener.Addr().String())
 		_ = listener.Close()
+		if network.opened != start.want+":7" {
+			t.Errorf("with the answer %s it listens at %s, want %s", start.answer, network.opened, start.want)
+		}
 	}
-	knownissue.Expect(t, opened == own, "it listens only at %s", opened)
 }

@@ -324,6 +324,36 @@ func TestARestoreDisputesNoNewerCorrection(t *testing.T) {
 	}
 }
 
+func TestALateRetryOfABackupsCorrectionDisputesNoNewerOne(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	correct := func(defective bool, key string) {
+		label := part.Label{Part: id(1), Line: "l01", Judged: verdict(1).Time, Defective: defective, Correction: true}
+		if status, answer := p.postText(a, string(must(json.Marshal(part.Batch{Labels: []part.Label{label}, Key: key})))); status != http.StatusOK {
+			t.Fatal(answer)
+		}
+	}
+	p.judge(0, 10)
+	p.settle(a)
+	correct(false, "first")
+	backups := []string{p.extractedBackup(a), p.extractedBackup(a)}
+	p.wipe(a)
+	p.wipe(n)
+	p.start(a, n)
+	correct(true, "second")
+	correct(false, "first")
+	for i, saved := range backups {
+		a.stop()
+		p.check(Restore(saved, a.dir))
+		p.start(a)
+		p.settle(a)
+		if !p.standsAsDefective(a, 1) {
+			t.Errorf("after restore %d, the part has %+v", i+1, must(a.ledger.LabelsOf(p.Context(), id(1))).Labels)
+		}
+	}
+}
+
 func TestARestoreDisputesNoCorrectionThatTheOtherAgentTakesMeanwhile(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 2, 1)

@@ -71,7 +71,10 @@ func restated(own, saved []part.Entry) (copies []part.Entry) {
 			return other.Original().ID == e.Original().ID || e.Sending != 0 && e.Sending == other.Sending && e.SaysTheSame(other.Label)
 		})
 	}
-	if !slices.ContainsFunc(saved, func(e part.Entry) bool { return !isAmong(e, own) }) {
+	isOwn := func(e part.Entry) bool {
+		return slices.ContainsFunc(own, func(other part.Entry) bool { return other.Original().ID == e.Original().ID })
+	}
+	if !slices.ContainsFunc(saved, func(e part.Entry) bool { return !isOwn(e) }) {
 		return nil
 	}
 	var replaced []part.EntryID
