@@ -75,6 +75,7 @@ type node struct {
 	statement, save, ask, hail, loaded watch.Value[uint64]
 	load                               watch.Value[swap.Load]
 	servingChanged                     watch.Value[uint64]
+	lineMates                          watch.Value[*lineRoster]
 	limitsToSave                       watch.Value[*savedLimits]
 	scoresToSave                       watch.Value[*lineMateScores]
 	unscored, dispensable, parks       watch.Value[bool]
@@ -168,7 +169,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+rpc.PathPrepare, rpc.Only(rpc.Small(rpc.Handle(n.servePrepare)), pki.Site))
 	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Small(rpc.Handle(n.hearHazard)), pki.Node))
 	mux.Handle("POST "+rpc.PathSampleScores, rpc.Only(rpc.Small(rpc.Handle(n.serveSampleScores)), pki.Node))
-	mux.Handle("POST "+rpc.PathFrameSizes, rpc.Only(rpc.Small(rpc.Handle(n.serveFrameSizes)), pki.Node))
+	mux.Handle("POST "+rpc.PathFrameSizes, rpc.Only(rpc.Small(rpc.Handle(n.frameSizes().serve)), pki.Node))
 	mux.Handle("POST "+nodelog.PathOnNode, rpc.Only(rpc.Small(rpc.Handle(n.serveLog)), pki.Site))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.images.Mount(mux)
@@ -203,7 +204,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.survey.Run(ctx) })
 	workers.Go(func() { n.measureVitals(ctx) })
 	workers.Go(func() { n.regions.run(ctx) })
-	workers.Go(func() { n.load.Follow(ctx, n.followLineMatesSizes) })
+	workers.Go(func() { n.frameSizes().run(ctx) })
 	for agent := range n.Config.Agents {
 		workers.Go(func() { n.pollAgent(ctx, agent) })
 	}
@@ -235,6 +236,7 @@ func (n *node) step(now time.Duration) {
 	n.stayAwake(now)
 	n.unloadAllBut(n.orders.Loaded)
 	n.noteServing()
+	n.noteLineMates()
 	n.statement.Set(n.orders.Seq)
 	n.save.Set(n.orders.Save.Seq)
 	n.load.Set(n.orders.Load)

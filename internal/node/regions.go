@@ -13,8 +13,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/node/swap"
-	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/platform/watch"
@@ -24,7 +22,7 @@ import (
 const (
 	regionsFile   = "regions.json"
 	regionsFormat = 1
-	// askSizesEvery is how soon a node hears of its line mates' new sizes. One that is still learning asks sooner.
+	// askSizesEvery is how soon a node hears of sizes that a line mate has not told it of. One that is still learning asks sooner.
 	askSizesEvery  = time.Minute
 	askSizesSooner = time.Second
 )
@@ -36,6 +34,8 @@ type regions struct {
 	path    string
 	now     func() time.Duration
 	learned watch.Value[int]
+	// news counts the changes that line mates should hear of.
+	news watch.Value[uint64]
 
 	mu       sync.Mutex
 	usual    sizesByView
@@ -119,14 +119,27 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View, all []runtime.
 		known = known.with(size)
 		known.Frames, known.Cropped = min(known.Frames+1, learningFrames), crops
 	}
+	if !slices.Equal(r.usual[key].Sizes, known.Sizes) {
+		r.noteNews()
+	}
 	r.set(key, known)
 	return known
+}
+
+// noteNews needs r.mu.
+func (r *regions) noteNews() {
+	count, _ := r.news.Get()
+	r.news.Set(count + 1)
 }
 
 // set has the sizes saved if they are news. It needs r.mu.
 func (r *regions) set(key string, known usualSizes) {
 	before := r.usual[key]
 	r.usual[key] = known
+	// Sizes that a line mate has told are no news, or two nodes with full lists would push each other's out for ever.
+	if before.settled() != known.settled() || before.learning() != known.learning() {
+		r.noteNews()
+	}
 	if known.settled() && (!before.settled() || before.learning() != known.learning() || !slices.Equal(before.Sizes, known.Sizes)) {
 		count, _ := r.learned.Get()
 		r.learned.Set(count + 1)
@@ -192,20 +205,16 @@ func (r *regions) run(ctx context.Context) {
 	})
 }
 
-func (n *node) serveFrameSizes(context.Context, pki.Name, struct{}) (sizesByView, error) {
-	return n.regions.known(), nil
+// askAgainIn is the pause before a line mate is asked for its sizes although neither side has news.
+func (r *regions) askAgainIn() time.Duration {
+	if r.learning() {
+		return askSizesSooner
+	}
+	return askSizesEvery
 }
 
-// followLineMatesSizes begins anew with each load, so that a new node has its answers before its first part.
-func (n *node) followLineMatesSizes(ctx context.Context, _ swap.Load) {
-	for due, running := clock.Now(), true; running; running = clock.Sleep(ctx, askSizesSooner) {
-		if clock.Now() < due && !n.regions.learning() {
-			continue
-		}
-		due = clock.Now() + askSizesEvery
-		n.mu.Lock()
-		mates := n.rules.LineMatesInService()
-		n.mu.Unlock()
-		callLineMates(ctx, n, mates, rpc.PathFrameSizes, n.regions.adopt)
-	}
+// frameSizes shares them with the line, so that a standby knows them before its first part.
+func (n *node) frameSizes() lineFeed[sizesByView] {
+	r := n.regions
+	return lineFeed[sizesByView]{node: n, path: rpc.PathFrameSizes, news: &r.news, own: r.known, hear: r.adopt, repeat: r.askAgainIn}
 }

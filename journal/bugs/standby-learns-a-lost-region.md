@@ -20,3 +20,7 @@ A third tester showed that one stray size at a peer then blocked learning for ev
 That left out a slow camera and the sizes that release 4 had saved, as the same tester showed. `TestASlowCamerasSizeAndThoseOfRelease4AreAwaited`. As in release 4, a later camera of a model that crops is marked while it fails over to the first node.
 
 **Why the 2 s stay.** A node whose first frame comes just after its peer's last sees what a second camera's node sees in plain use. To wait for one more frame at the peer would mark the first parts of every sound second camera.
+
+**An idle node heard up to a minute late.** A node with no frame was not "learning", so it asked once a minute, and took its first frame for usual meanwhile. It also asked at each load, nine times in a rollout.
+Asking every second would have left a gap and cost far more. Now the node that has news calls each line mate until that one has answered, and a node calls a line mate whose address is new. Loads cause no calls.
+The call of once a minute stays for line mates of release 5, which tell nothing unasked. A node that reaches no line mate still learns alone. `TestAnIdleNodeHearsOfItsLinesFrameSizesAtOnce` and `TestAnIdleNodeHearsOfFrameSizesWhenACutEnds`.
