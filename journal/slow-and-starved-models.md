@@ -48,4 +48,9 @@ Rollbacks of either version, stop orders, `--to`, a way back, changeovers and re
 ## A candidate beside the stand-in
 
 A later tester started a rollout while the slow version rested. The candidate's second opinion was then the older stand-in's, and about 340 defects that only the slow version finds passed unmarked, where release 5 passed 74.
-Such a candidate now marks its verdicts. The gate still compares it with the stand-in, and [withholding that opinion has failed before](bugs/stand-in-is-the-incumbent.md). This mend has a test of the rule, and no run on real processes.
+Such a candidate now marks its verdicts, and the stand-in gives no opinion on it. [Withholding that opinion has failed before](bugs/stand-in-is-the-incumbent.md), because it guarded the candidate's passes. The marks now do that.
+
+We first took the bug to be that the gate counts the stand-in's rejects as the baseline's. It does not: they have counted for nothing since records name both versions (`TestOnlyTheBaselinesOpinionCounts`), which would explain the late hold.
+What it did count was the stand-in's lateness, so the candidate was held to the speed of a version that it does not replace. The trial of the fallback under overload plays no part, since it runs only without a candidate.
+
+The cost is unchanged: until the slow version has rested, for up to eight minutes, that node adds nothing to the comparison. Loading it at once would leave a rollback only the slow version. This mend has tests of the rule, and no run on real processes.

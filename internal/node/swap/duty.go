@@ -54,8 +54,11 @@ func (t *Track) duty() Duty {
 		d.Second = offer.Version
 		if offer.Version == t.serving {
 			d.Second, d.Baseline = d.Fallback, newest(c.older(served)).Version
-			// A stand-in's opinion cannot mark the defects that only the baseline finds.
-			d.Reinspect = d.Reinspect || d.Second != "" && d.Second != d.Baseline && slices.Contains(t.history.GivenUp, d.Baseline)
+			// A stand-in's opinion cannot mark the defects that only the baseline finds, so every verdict is marked. That leaves
+			// the opinion no use, and the candidate would be held to the speed of a version that it does not replace.
+			if d.Second != "" && d.Second != d.Baseline && slices.Contains(t.history.GivenUp, d.Baseline) {
+				d.Second, d.Reinspect = "", true
+			}
 		}
 		if offer.Unwatched {
 			d.ReinspectCap, d.Marking = offer.MaxReinspect(), MarkByLot

@@ -2,12 +2,15 @@ package swap
 
 import (
 	"testing"
+	"time"
 
 	"kestrel/internal/platform/knownissue"
 )
 
 // dutyBesideASlowVersion is that of a node which takes v3 while v1 stands in for v2.
-func dutyBesideASlowVersion(t *testing.T) Duty {
+func dutyBesideASlowVersion(t *testing.T) Duty { return besideASlowVersion(t).orders.Duties[""] }
+
+func besideASlowVersion(t *testing.T) *script {
 	s := onV2(t)
 	s.track().SlowedDown(s.now, "v2")
 	s.step()
@@ -17,16 +20,30 @@ func dutyBesideASlowVersion(t *testing.T) Duty {
 	s.step()
 	s.marks("v1", true)
 	s.try("v3")
-	return s.orders.Duties[""]
+	return s
 }
 
 func TestTheGateComparesNoCandidateWithASlowVersionsStandIn(t *testing.T) {
-	d := dutyBesideASlowVersion(t)
-	knownissue.Expect(t, d.Version != "v3" || d.Second != "v1", "the node has the duty %+v", d)
+	if d := dutyBesideASlowVersion(t); d.Version == "v3" && d.Second == "v1" {
+		t.Errorf("the node has the duty %+v", d)
+	}
 }
 
 func TestACandidateThatComesWhileASlowVersionRestsIsComparedWithItOrMarked(t *testing.T) {
 	if d := dutyBesideASlowVersion(t); d.Version == "v3" && d.Second != "v2" && !d.Reinspect {
+		t.Errorf("the node has the duty %+v", d)
+	}
+}
+
+func TestACandidateIsComparedWithTheSlowVersionOnceThatHasRested(t *testing.T) {
+	s := besideASlowVersion(t)
+	if d := s.orders.Duties[""]; d.Fallback != "v1" {
+		t.Errorf("a rollback would find nothing loaded: %+v", d)
+	}
+	s.wait(time.Minute)
+	s.confirm()
+	s.loads("v2")
+	if d := s.orders.Duties[""]; d.Version != "v3" || d.Second != "v2" || d.Reinspect {
 		t.Errorf("the node has the duty %+v", d)
 	}
 }
