@@ -71,10 +71,11 @@ func diffNames(old, next Line) (diff []string) {
 }
 
 func diffNode(old, next Node) []string {
-	if old == next {
+	if old.Equal(next) {
 		return nil
 	}
 	diff := changed(nil, string(old.ID)+" maintenance", old.Maintenance, next.Maintenance)
+	diff = changed(diff, string(old.ID)+" tags", old.Tags.String(), next.Tags.String())
 	if old.Slots != next.Slots {
 		return changed(diff, string(old.ID)+" slots", old.Budget(), next.Budget())
 	}

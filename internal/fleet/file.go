@@ -188,9 +188,9 @@ func (r *reader) readNode(v yamlfile.Value, line Line, slots int) Node {
 	if v.IsScalar() {
 		return line.NewNode(NodeID(r.id(v, "node", string(line.ID)+"/", "")), slots)
 	}
-	f := v.Fields("id", "slots", "maintenance")
+	f := v.Fields("id", "slots", "maintenance", "tags")
 	n := line.NewNode(NodeID(r.id(f["id"], "node", string(line.ID)+"/", "")), f["slots"].Int(slots, 1, maxSlots))
-	n.Maintenance = f["maintenance"].Bool()
+	n.Maintenance, n.Tags = f["maintenance"].Bool(), readTags(f["tags"], nil)
 	return n
 }
 

@@ -2,6 +2,7 @@
 package fleet
 
 import (
+	"maps"
 	"reflect"
 	"time"
 )
@@ -109,6 +110,13 @@ type Node struct {
 	// the node's silence for proof that it judges nothing. Set it after switching the machine off.
 	// See journal/bugs/rollback-leaves-out-maintenance.md.
 	Maintenance bool `json:"maintenance,omitempty"`
+	// Tags are the node's own. They only choose among a version's variants. Read them with Line.TagsOf.
+	Tags Tags `json:"tags,omitempty"`
+}
+
+// Equal reports whether two entries say the same.
+func (n Node) Equal(other Node) bool {
+	return n.ID == other.ID && n.OneSlot == other.OneSlot && n.Slots == other.Slots && n.Maintenance == other.Maintenance && maps.Equal(n.Tags, other.Tags)
 }
 
 // CanSwap reports whether the node could ever change models without breaking its line's minimum.

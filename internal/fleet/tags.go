@@ -24,6 +24,19 @@ func (t Tags) String() string {
 	return cmp.Or(strings.Join(pairs, " "), "no tags")
 }
 
+// TagsOf returns the tags that choose a node's variants: the line's, with those that the node's own add or change.
+// The caller must not change them.
+func (l Line) TagsOf(id NodeID) Tags {
+	i := slices.IndexFunc(l.Nodes, func(n Node) bool { return n.ID == id })
+	if i < 0 || len(l.Nodes[i].Tags) == 0 {
+		return l.Tags
+	}
+	tags := Tags{}
+	maps.Copy(tags, l.Tags)
+	maps.Copy(tags, l.Nodes[i].Tags)
+	return tags
+}
+
 // readTags returns the inherited tags, with those that v adds or changes.
 func readTags(v yamlfile.Value, inherited Tags) Tags {
 	entries := tagEntries(v)
@@ -36,7 +49,7 @@ func readTags(v yamlfile.Value, inherited Tags) Tags {
 		tags[e.Key] = tagValue(e.Value)
 	}
 	if len(tags) > MaxTags {
-		v.Failf("a line may have at most %d tags", MaxTags)
+		v.Failf("a line or node may have at most %d tags", MaxTags)
 	}
 	return tags
 }

@@ -149,13 +149,18 @@ func (w writer) plant(p Plant, linkRate BitRate) string {
 	return strings.Join(m, "\n    ")
 }
 
-func (w writer) line(l Line) string {
-	var m, tags, cameras mapping
-	m.add(true, "id", ownName(l.ID))
-	for _, key := range slices.Sorted(maps.Keys(l.Tags)) {
-		tags.add(true, quoted(key), quoted(l.Tags[key]))
+func (w writer) tags(tags Tags) string {
+	var m mapping
+	for _, key := range slices.Sorted(maps.Keys(tags)) {
+		m.add(true, quoted(key), quoted(tags[key]))
 	}
-	m.add(len(tags) > 0, "tags", w.once(tags.flow()))
+	return w.once(m.flow())
+}
+
+func (w writer) line(l Line) string {
+	var m, cameras mapping
+	m.add(true, "id", ownName(l.ID))
+	m.add(len(l.Tags) > 0, "tags", w.tags(l.Tags))
 	cameras.add(l.Cameras.TrailingBytes, "spare_bytes", true)
 	cameras.add(l.Cameras.WhiteIsZero, "white_is_zero", true)
 	cameras.add(l.Cameras.HasViews(), "views", l.Cameras.viewsText())
@@ -171,13 +176,14 @@ func (w writer) line(l Line) string {
 		own := mapping{"id: " + ownName(n.ID)}
 		own.add(n.Budget() != slots, "slots", n.Budget())
 		own.add(n.Maintenance, "maintenance", true)
+		own.add(len(n.Tags) > 0, "tags", w.tags(n.Tags))
 		if len(own) == 1 {
 			return ownName(n.ID)
 		}
 		return own.flow()
 	}
 	for i, n := range l.Nodes {
-		numbered = numbered && node(n) == fmt.Sprintf("n%d", i+1)
+		numbered = numbered && len(n.Tags) == 0 && node(n) == fmt.Sprintf("n%d", i+1)
 	}
 	if numbered {
 		m.add(true, "nodes", len(l.Nodes))

@@ -27,7 +27,7 @@ plants:
     lines:
       - {id: views, cameras: {views: 4}, nodes: 1}
       - {id: "true", cameras: {spare_bytes: true, white_is_zero: true, views: {"007": 2, inspector: 1}, ids_come_round: true}, models: ["007", inspector], slots: 4, nodes: 2}
-      - {id: l02, tags: {product: shaft}, nodes: [n2, {id: n1, slots: 1}, {id: "1e3", maintenance: true}]}
+      - {id: l02, tags: {product: shaft}, nodes: [n2, {id: n1, slots: 1, tags: {hw: orin}}, {id: "1e3", maintenance: true}]}
   - {id: p02, references: none, lines: [{id: l01, slots: 1, nodes: 3}]}
 `
 

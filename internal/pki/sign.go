@@ -1,11 +1,7 @@
 package pki
 
 import (
-	"encoding/json"
 	"fmt"
-
-	jsonv1 "github.com/go-json-experiment/json/v1"
-	"github.com/klauspost/compress/s2"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -14,13 +10,19 @@ import (
 // Sign stamps a committed plan with its format and cluster, and signs it.
 func (a *Authority) Sign(p plan.Plan) (*plan.Signed, error) {
 	p.Format, p.Cluster = plan.Format, a.Cluster()
-	text, err := json.Marshal(p)
-	if err != nil {
-		return nil, err
-	}
-	body := s2.EncodeSnappyBetter(nil, text)
-	signature, err := a.signature(body, p.Key)
-	return &plan.Signed{Body: body, Signature: signature}, err
+	return a.SignPacked(plan.Signed{Body: plan.Pack(p).Bytes()}, p.Key)
+}
+
+// SignInSections is Sign for a header with sections.
+func (a *Authority) SignInSections(p plan.Plan) (*plan.Signed, error) {
+	p.Cluster = a.Cluster()
+	return a.SignPacked(p.Split().Pack(), p.Key)
+}
+
+// SignPacked signs a plan that is encoded already, with the numbered key.
+func (a *Authority) SignPacked(packed plan.Signed, key int) (_ *plan.Signed, err error) {
+	packed.Signature, err = a.signature(packed.Body, key)
+	return &packed, err
 }
 
 // OpenPlan returns the plan if this cluster's HQ signed it for the plant, with the newest key that the machine knows
@@ -45,20 +47,15 @@ func (id *Identity) OpenPastPlan(signed *plan.Signed, plant fleet.PlantID) (*pla
 }
 
 func (id *Identity) readPlan(signed *plan.Signed, plant fleet.PlantID) (*plan.Plan, error) {
-	var p plan.Plan
-	text, err := s2.Decode(nil, signed.Body)
-	if err == nil {
-		// Every node reads every plan, and this follows the rules of encoding/json in half the time.
-		err = jsonv1.Unmarshal(text, &p)
-	}
+	p, err := signed.Unpack()
 	if err != nil {
-		return nil, fmt.Errorf("read plan: %w", err)
+		return nil, err
 	}
-	if p.Format > plan.Format {
-		return nil, fmt.Errorf("the plan has format %d, and this release reads up to %d", p.Format, plan.Format)
+	if len(p.Lacks) > 0 && (id.Name.Role != Node || !p.Suits(fleet.NodeID(id.Name.ID).Line())) {
+		return nil, plan.ErrLacksSection
 	}
 	if p.Cluster != id.Cluster() || p.Plant != plant {
 		return nil, fmt.Errorf("the plan is for plant %s of %s, not %s of %s", p.Plant, p.Cluster, plant, id.Cluster())
 	}
-	return &p, nil
+	return p, nil
 }

@@ -9,8 +9,11 @@ import (
 	"kestrel/internal/fleet"
 )
 
-// Format is the version of the plan's encoding.
-const Format = 1
+// Format is the version of the encoding of a plan in one piece, and FormatInSections that of a header with sections.
+const (
+	Format           = 1
+	FormatInSections = 2
+)
 
 // RollbackPromise is the time within which connected nodes must have obeyed a rollback.
 const RollbackPromise = 5 * time.Minute
@@ -19,6 +22,7 @@ const RollbackPromise = 5 * time.Minute
 const DefaultMaxReinspect = 0.01
 
 // Plan is one plant's whole desired state at an epoch. It is never changed once made.
+// Each field needs a place in Parts, and a line in Split and Join.
 type Plan struct {
 	Format   int            `json:"format"`
 	Cluster  string         `json:"cluster"`
@@ -35,6 +39,9 @@ type Plan struct {
 	Runs Runs       `json:"runs,omitempty"`
 	// Models has an entry for every candidate, good and prefetched version.
 	Models map[Version]Model `json:"models"`
+	// Variants and Runners have an entry for those of them that have any.
+	Variants map[Version]Variants `json:"variants,omitempty"`
+	Runners  map[Version][]Runner `json:"runners,omitempty"`
 	// Deleted lists those of them whose files HQ has deleted, sorted. No line can count on falling back to one.
 	Deleted []Version `json:"deleted,omitempty"`
 	// Rollouts has an entry for every rollout with a candidate on one of the lines.
@@ -80,6 +87,11 @@ type Plan struct {
 	Ended Ended `json:"ended,omitzero"`
 	// Key is the number of the key that signs the plan. It starts at zero, and each rotation raises it.
 	Key int `json:"key,omitempty"`
+	// Upgrade is the standing order about the machines' own build.
+	Upgrade Upgrade `json:"upgrade,omitzero"`
+	// Lacks lists the model names whose sections this machine does not have, sorted. The plan then has no track, version or
+	// rollout of those.
+	Lacks []fleet.ModelName `json:"-"`
 }
 
 // Ended has the latest revocations of the plant's tokens. It has HQ's own too, for an HQ that has lost them, and finds them in
@@ -259,7 +271,7 @@ func (p *Plan) Line(id fleet.LineID) *Line {
 // SameRoster reports whether the two plans list the same nodes and model names in the same order.
 func (p *Plan) SameRoster(other *Plan) bool {
 	return slices.EqualFunc(p.Lines, other.Lines, func(x, y Line) bool {
-		return slices.Equal(x.Nodes, y.Nodes) && slices.Equal(x.Models, y.Models)
+		return slices.EqualFunc(x.Nodes, y.Nodes, fleet.Node.Equal) && slices.Equal(x.Models, y.Models)
 	})
 }
 
@@ -270,7 +282,10 @@ func (p *Plan) Versions() []Version {
 
 // Signed is a plan as it travels and is stored: the exact bytes that HQ signed.
 type Signed struct {
-	// Body is the plan as JSON in one Snappy block. A roster repeats itself, and a rollback waits for every byte of it.
+	// Body is the whole plan, or its header with the hash of each section. Like a section, it is JSON in one Snappy block:
+	// a roster repeats itself, and a rollback waits for every byte of it.
 	Body      []byte `json:"body"`
 	Signature []byte `json:"signature"`
+	// Sections has those that go with a header, in any order. The signature covers them through their hashes.
+	Sections []Packed `json:"sections,omitempty"`
 }

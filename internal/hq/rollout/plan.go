@@ -57,7 +57,7 @@ func (s *State) planWith(id fleet.PlantID, tokens, atHQ trust.PlantTokens) *plan
 			p.Lines[i].SetTrack(t)
 		}
 	}
-	slices.SortFunc(p.Rollouts, func(a, b plan.Rollout) int { return cmp.Or(trueFirst(!a.Late, !b.Late), byAge(a.Release, b.Release)) })
+	slices.SortFunc(p.Rollouts, plan.Rollout.Compare)
 	if len(plant.Lines) == 0 {
 		s.addLastModels(p)
 	}

@@ -45,6 +45,7 @@ func (c ApplyFleet) decide(d *draft) error {
 	d.entry.Details = d.Fleet.Diff(c.File)
 	if len(d.entry.Details) > 0 {
 		d.needViewsLevel(c.File)
+		d.needNodeTagsLevel(c.File)
 		d.setRoster(c.File)
 		d.inherit(&before, initials)
 	}

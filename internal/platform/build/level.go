@@ -8,6 +8,7 @@ package build
 //     HQ's log and backups have format 2.
 //   - 1: release 6. It knows levels. HQ's log and backups have format 3, which level 0 refuses.
 //     A line's cameras may have views and ids_come_round.
+//     A node may have tags of its own.
 //     An agent passes on its nodes' levels, and the cause waiting_for_lift.
 //
 // Add to the list whatever comes to need a level.
