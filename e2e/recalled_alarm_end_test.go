@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
 )
 
 // recalledAlarm returns a plant whose running half knows of a failed challenge only from HQ.
@@ -28,8 +27,7 @@ func TestAnAcceptedAlarmStaysEndedWhenTheMachinesThatHadItReturn(t *testing.T) {
 	r.acceptEverywhere()
 	r.boot("p01/site/1", "p01/l01/n1")
 	time.Sleep(time.Minute)
-	err := r.alarmsAtHQ()()
-	knownissue.Expect(t, err == nil, "the accepted alarm is back: %v", err)
+	must(t, r.alarmsAtHQ()())
 }
 
 func TestAnAlarmStandsWhenTheDeadNodeThatHadItLeavesTheFleetFile(t *testing.T) {
@@ -39,6 +37,7 @@ func TestAnAlarmStandsWhenTheDeadNodeThatHadItLeavesTheFleetFile(t *testing.T) {
 	r := recalledAlarm(t)
 	r.run("fleet", "apply", r.file("less.yaml", r.fleetText("plants:\n  - {id: p01, lines: [{id: l01, nodes: [n2]}]}\n")))
 	time.Sleep(time.Minute)
-	err := r.alarmsAtHQ(health.ChallengeFailed)()
-	knownissue.Expect(t, err == nil, "nobody has ended the alarm: %v", err)
+	must(t, r.alarmsAtHQ(health.ChallengeFailed)())
+	r.alarmStands()
+	r.acceptEverywhere()
 }

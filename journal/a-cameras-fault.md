@@ -34,7 +34,10 @@ The band reviews its first lesson once, against the next 200 values. If a tenth 
 The first attempt missed a fade after 180 parts at 40 a second: the lesson ended with one node's counts, and the next node's sound frames made the earlier ones seem to go on. The review now skips one round of counts.
 Of 27 cases (three faults, three paces, and after 30, 100 or 180 parts), none raised the alarm before, and all do now.
 
-It cannot see one of several like cameras fade, which looks the same as a further camera. A line that changes to a darker product within its first 200 parts now raises the alarm that it would have raised later.
+That could not see one of several like cameras fade, since the sound frames go on coming. So the first option was built after all, and replaced the second. A node now sends its first frames singly, with their times, and the agent looks for a step in the first 400.
+We had been wrong that a camera which joins looks the same: it adds frames, while one that fades takes them from the sound ones. Only the old test's line, whose pace stayed the same when a second camera began, hid that. Its pace now doubles.
+Of 27 new cases (one of two to four cameras, three paces, after 50 to 180 parts), 20 raised no alarm before, and all do now. None of 200 lines with two products mixed at random raised one. Taking the latest step that was proven missed three blurs, since the opening then held a few blurred frames. The likeliest step is taken.
+A line that speeds up by about the faded camera's share at that moment hides the fade. A line that changes to a darker product within its first 200 parts now raises the alarm that it would have raised later.
 
 ## What it costs
 

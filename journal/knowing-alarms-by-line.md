@@ -45,5 +45,11 @@ Two other rules were reasoned through. Withholding `ok` while a cabinet is down 
 **What stays.** A plant that cannot reach HQ has no such witness. Spares with empty disks count as heard. A cut between an agent and its line still takes 10 s to show.
 
 **A second tester,** also a model, found that a recalled `frames_faded` marked no pass: 830 of 830 were unmarked while the watch said that all were. The nodes now hear of recalled alarms on frames.
-Two cases are [open](../docs/known-issues.md#lines). An end names the failed challenges that it follows, and HQ does not know their ids, so a recalled alarm returns with its machines. A node that leaves the fleet file no longer counts as silent, so its alarm ends.
+Two more cases were mended later, each by a fact that HQ now keeps with the alarm.
+
+- **A recalled alarm returned with its machines.** An end names the failed challenges that it follows, and HQ did not know their ids. An id is a hash of the parts, so HQ gets the challenge's time instead, as a name. Ending all failures before the acceptance's time would have compared two agents' clocks.
+- **An alarm ended when the dead node left the fleet file,** since that no longer counted as silent. HQ keeps a digest of the line's nodes. Once that differs, only both agents together, or a seen end, can end the alarm. An agent's own memory of the node would not have outlasted its restart.
+
+A replica of release 5 drops both fields, which only brings these two cases back.
+
 One alarm stood through three runs of 200 s with random kills, freezes and changes of leader, and others through old disks, restores, an upgrade and the way back.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -12,11 +13,34 @@ import (
 type Alarm struct {
 	fleet.TrackID
 	Sign Sign `json:"sign"`
+	// HQ keeps the rest for an agent that has missed the alarm. Failed is when the challenge was recorded that raised it, in
+	// Unix nanoseconds. It serves as a name, and is compared with no clock.
+	Failed int64 `json:"failed,omitempty"`
+	// Nodes is the NodesDigest of the line when the alarm was last reported.
+	Nodes uint32 `json:"nodes,omitempty"`
 }
 
 // Compare orders alarms by track, and causes before their effects.
 func (a Alarm) Compare(b Alarm) int {
-	return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.Model, b.Model), cmp.Compare(a.Sign.Rank(), b.Sign.Rank()))
+	return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.Model, b.Model), cmp.Compare(a.Sign.Rank(), b.Sign.Rank()),
+		cmp.Compare(a.Failed, b.Failed), cmp.Compare(a.Nodes, b.Nodes))
+}
+
+// SameSign reports whether a person would take the two for one alarm.
+func (a Alarm) SameSign(b Alarm) bool { return a.TrackID == b.TrackID && a.Sign == b.Sign }
+
+// NodesDigest tells one set of a line's nodes from another.
+func NodesDigest(line fleet.Line) (digest uint32) {
+	for _, n := range line.Nodes {
+		digest += crc32.ChecksumIEEE([]byte(n.ID))
+	}
+	return digest
+}
+
+// NodesChanged reports whether the line has other nodes than when the alarm was last reported. The one that had the alarm
+// may have left, so that the others lack it does not show that it has ended.
+func (a Alarm) NodesChanged(line fleet.Line) bool {
+	return a.Nodes != 0 && a.Nodes != NodesDigest(line)
 }
 
 // EndedAlarm is one that an agent saw end, Age ago by its own clock.

@@ -26,7 +26,7 @@ const (
 // blind counts a verdict in its track's watch, and reports whether its frame cannot have shown a defect. It needs n.mu.
 func (n *node) blind(j *job, given *opinion, disputed bool) bool {
 	return !j.trial && n.counter(j.model).See(linewatch.Part{
-		ID: j.ID, Version: given.slot.version, Reject: given.Reject, Disputed: disputed, Score: given.Score, Looks: j.frame.Looks(),
+		ID: j.ID, Version: given.slot.version, Reject: given.Reject, Disputed: disputed, Score: given.Score, At: j.arrived, Looks: j.frame.Looks(),
 	})
 }
 

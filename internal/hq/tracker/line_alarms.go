@@ -50,9 +50,17 @@ func (t *Tracker) lineAlarms(s *rollout.State, id fleet.PlantID, now time.Durati
 	known := func(line fleet.LineID) bool {
 		return slices.ContainsFunc(speakers, func(g *agent) bool { return knows(g, line) })
 	}
-	// A saved alarm stands until an agent that knows its line lacks it, or one has seen it end.
+	// One agent can speak for a line by its nodes alone, unless those have changed.
+	outdated := func(a health.Alarm) bool {
+		if line, listed := lineOf(s.Fleet, a.TrackID); !listed || !a.NodesChanged(line) {
+			return known(a.Line)
+		}
+		knowing := slices.DeleteFunc(slices.Clone(speakers), func(g *agent) bool { return !knows(g, a.Line) })
+		return len(knowing) >= max(1, len(t.enrolment(s).agents[id]))
+	}
+	// A saved alarm stands until agents that know its line lack it, or one has seen it end.
 	said := slices.DeleteFunc(slices.Clone(s.LineAlarms[id]), func(a health.Alarm) bool {
-		return known(a.Line) || slices.ContainsFunc(speakers, func(g *agent) bool { return p.sawEnd(g, a) })
+		return outdated(a) || slices.ContainsFunc(speakers, func(g *agent) bool { return p.sawEnd(g, a) })
 	})
 	for _, g := range speakers {
 		for _, a := range g.Alarms {
@@ -61,26 +69,29 @@ func (t *Tracker) lineAlarms(s *rollout.State, id fleet.PlantID, now time.Durati
 			}
 		}
 	}
-	unlisted := func(a health.Alarm) bool { return a.Line.Plant() != id || !listsTrack(s.Fleet, a.TrackID) }
+	unlisted := func(a health.Alarm) bool {
+		_, listed := lineOf(s.Fleet, a.TrackID)
+		return a.Line.Plant() != id || !listed
+	}
 	slices.SortFunc(said, health.Alarm.Compare)
 	return slices.Compact(slices.DeleteFunc(said, unlisted)), heard
 }
 
-func listsTrack(f *fleet.File, id fleet.TrackID) bool {
+func lineOf(f *fleet.File, id fleet.TrackID) (_ fleet.Line, listsTrack bool) {
 	for line := range f.Lines(fleet.Scope(id.Line)) {
 		if line.ID == id.Line && line.Lists(id.Model) {
-			return true
+			return line, true
 		}
 	}
-	return false
+	return fleet.Line{}, false
 }
 
 // sawEnd reports whether the agent has seen the alarm end since any agent last reported it. An earlier end may be that of
 // an earlier alarm.
 func (p *plant) sawEnd(g *agent, a health.Alarm) bool {
-	i := slices.IndexFunc(g.Ended, func(e health.EndedAlarm) bool { return e.Alarm == a })
+	i := slices.IndexFunc(g.Ended, func(e health.EndedAlarm) bool { return e.SameSign(a) })
 	return i >= 0 && !slices.ContainsFunc(p.agents, func(other *agent) bool {
-		return slices.Contains(other.Alarms, a) && other.taken > g.taken-g.Ended[i].Age
+		return slices.ContainsFunc(other.Alarms, a.SameSign) && other.taken > g.taken-g.Ended[i].Age
 	})
 }
 

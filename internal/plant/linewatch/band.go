@@ -40,8 +40,6 @@ type band struct {
 	Lesson Histogram     `json:"lesson,omitempty"`
 	Learnt time.Duration `json:"learnt,omitempty"`
 	Recent Histogram     `json:"recent,omitempty"`
-	// First is a camera's first lesson, until it has been reviewed.
-	First Histogram `json:"first,omitempty"`
 	// Trials has the bins that are in Seen only by an acceptance, until later values have shown whether they still come.
 	Trials map[int]*trial `json:"trials,omitempty"`
 	// Away has the bins that will be learnt when the values are back near the anchors.
@@ -172,7 +170,6 @@ func (b *band) accept(age time.Duration, trim float64) {
 	if !b.ready() {
 		return
 	}
-	b.First = nil
 	bins := b.Recent.common(trim)
 	for _, bin := range bins {
 		if _, seen := b.Seen[bin]; !seen {

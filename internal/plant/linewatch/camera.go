@@ -41,6 +41,8 @@ type camera struct {
 	// Used is the track's age at its last frame.
 	Used  time.Duration  `json:"used"`
 	Bands [features]band `json:"bands"`
+	// Early has the first frames in their order, until the first lesson has been reviewed.
+	Early []EarlyFrame `json:"early,omitempty"`
 	// Repeats is the usual share of repeated frames. Only the first lesson and an acceptance raise it. RepeatsSeen is the
 	// track's age when the share last came near that.
 	Repeats       float64       `json:"repeats,omitempty"`
@@ -60,6 +62,7 @@ func (c *camera) ready() bool { return c.Bands[Contrast].ready() }
 func (c *camera) add(age time.Duration, counts *FrameCounts, alarmed bool, found *findings) {
 	c.Used = age
 	frames := counts.Passed[Contrast].total() + counts.Rejected[Contrast].total()
+	c.noteEarly(age, counts.Early)
 	if c.ready() {
 		c.test(age, counts, frames, found)
 	}
@@ -82,13 +85,9 @@ func (c *camera) add(age time.Duration, counts *FrameCounts, alarmed bool, found
 		b := &c.Bands[f]
 		b.add(age, counts.Passed[f])
 		b.add(age, counts.Rejected[f])
-		b.review(age)
-		learning, lesson := !b.ready(), b.Lesson
 		b.learn(age, alarmed, b.anchored)
-		if learning && b.ready() && Feature(f) != Headroom {
-			b.First = lesson
-		}
 	}
+	c.review(age)
 }
 
 func (c *camera) test(age time.Duration, counts *FrameCounts, frames float64, found *findings) {
@@ -133,6 +132,7 @@ func (c *camera) shows(sign health.Sign) bool {
 }
 
 func (c *camera) accept(age time.Duration) {
+	c.Early = nil
 	trim := tails
 	for _, blank := range c.Blank {
 		if blank.Level >= 1 {

@@ -2,6 +2,7 @@ package linewatch
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -33,6 +34,8 @@ type FrameCounts struct {
 	Blank   [len(Floors{})]float64 `json:"blank"`
 	Repeats float64                `json:"repeats,omitempty"`
 	Frozen  float64                `json:"frozen,omitempty"`
+	// Early has single frames, while the input has no limits and for a little longer.
+	Early []EarlyFrame `json:"early,omitempty"`
 }
 
 // VerdictCounts counts the verdicts of one version.
@@ -67,6 +70,8 @@ type Part struct {
 	// passes unusual defects would raise an alarm on frames, under which no part is evidence against it.
 	Disputed bool
 	Score    float32
+	// At is the node's clock.
+	At time.Duration
 	// Looks is by the name of the model's input, which is "" for a model with one.
 	Looks map[string]Look
 }
@@ -77,6 +82,8 @@ type Counter struct {
 	counts  Counts
 	recent  map[string][]sighting
 	alarmed bool
+	// earlyLeft has how many more frames of each input go into Early.
+	earlyLeft map[string]*int
 }
 
 // Follow takes what the agents have said.
@@ -131,6 +138,7 @@ func (c *Counter) seeFrame(p Part, input string, look Look) (mark bool) {
 	if p.Reject || p.Disputed {
 		histograms = &counts.Rejected
 	}
+	c.noteEarly(counts, p, input, look)
 	for f, value := range look.Values {
 		if value == 0 {
 			continue

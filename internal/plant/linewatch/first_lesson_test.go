@@ -33,5 +33,44 @@ func TestADarkerCameraThatJoinsTheFirstLessonIsUsual(t *testing.T) {
 	b := newBench(t)
 	upstream, downstream := b.camera(plates), b.camera(plates, dim)
 	b.sound(100*b.pace, upstream)
+	b.pace /= 2
 	b.sound(time.Hour, func() Look { return [...]func() Look{upstream, downstream}[b.parts%2]() })
+}
+
+func TestOneOfSeveralLikeCamerasThatFadesDuringTheFirstLessonRaisesItsAlarm(t *testing.T) {
+	for _, pace := range []time.Duration{25 * time.Millisecond, 200 * time.Millisecond, 5 * time.Second} {
+		for _, soundParts := range []int{50, 100, 180} {
+			for _, cameras := range []int{2, 3, 4} {
+				t.Run(fmt.Sprint("one of ", cameras, " after ", soundParts, " parts, one in ", pace), func(t *testing.T) {
+					b := newBench(t)
+					b.pace = pace
+					sound, broken := b.camera(plates), b.camera(plates, faded)
+					b.run(time.Duration(soundParts)*pace, sound)
+					b.run(time.Minute+800*pace, func() Look {
+						if b.parts%cameras == 0 {
+							return broken()
+						}
+						return sound()
+					})
+					b.hasRaised(health.FramesFaded)
+					b.run(2*time.Minute+500*pace, sound)
+					b.sound(time.Minute, sound)
+				})
+			}
+		}
+	}
+}
+
+func TestProductsThatComeMixedFromTheFirstPartAreUsual(t *testing.T) {
+	b := newBench(t)
+	bright, dark := b.camera(plates), b.camera(plates, dim)
+	for line := range 200 {
+		b.track, b.nodes = Track{}, [3]Counter{}
+		b.sound(3*time.Minute, func() Look {
+			if b.random.Float64() < 0.2+0.1*float64(line%6) {
+				return dark()
+			}
+			return bright()
+		})
+	}
 }

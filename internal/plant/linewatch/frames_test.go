@@ -142,7 +142,7 @@ func (b *bench) camera(from source, faults ...fault) func() Look {
 
 func (b *bench) judge(look Look) (marked bool) {
 	b.parts++
-	marked = b.nodes[b.parts%len(b.nodes)].See(Part{ID: fmt.Sprint(b.parts), Version: b.version, Score: b.score, Reject: b.reject, Looks: map[string]Look{"": look}})
+	marked = b.nodes[b.parts%len(b.nodes)].See(Part{ID: fmt.Sprint(b.parts), Version: b.version, Score: b.score, Reject: b.reject, At: b.now, Looks: map[string]Look{"": look}})
 	before := b.now
 	if b.now += b.pace; before/CountEvery == b.now/CountEvery {
 		return marked

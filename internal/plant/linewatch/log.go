@@ -2,6 +2,7 @@ package linewatch
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,7 +27,8 @@ type Entry struct {
 	// Signs has those that an acceptance ended, and Forgot says that it dropped the track's history.
 	Signs  []health.Sign `json:"signs,omitempty"`
 	Forgot bool          `json:"forgot,omitempty"`
-	// Follows has the ids of the failed challenges that stood at its agent, and now do not.
+	// Follows has the ids of the failed challenges that stood at its agent, and now do not. It has the FailureName of
+	// those that the agent knew only from HQ.
 	Follows []string `json:"follows,omitempty"`
 }
 
@@ -87,8 +89,23 @@ func (t *Track) failures() (standing []Entry) {
 			standing = append(standing, e)
 		}
 	}
-	return standing
+	return slices.DeleteFunc(standing, func(failed Entry) bool {
+		name := FailureName(failed.Time.UnixNano())
+		return slices.Contains(t.Ended, name) || slices.ContainsFunc(t.Log, func(e Entry) bool { return slices.Contains(e.Follows, name) })
+	})
 }
+
+// FailedAt returns the times of the failed challenges that stand, in Unix nanoseconds. HQ knows them by those, since an id
+// is made from the parts.
+func (t *Track) FailedAt() (times []int64) {
+	for _, e := range t.failures() {
+		times = append(times, e.Time.UnixNano())
+	}
+	return times
+}
+
+// FailureName stands for the id of the challenge that failed at that time.
+func FailureName(failedAt int64) string { return fmt.Sprint("failed at ", failedAt) }
 
 // LastChallenge returns the challenge that decides: a failed one that stands, whatever the agents' clocks say, or else the latest.
 func LastChallenge(log []Entry) (Entry, bool) {

@@ -30,6 +30,8 @@ type publicAlarms struct {
 	ended map[health.Sign]time.Duration
 	// recalled has those that it knows only from HQ.
 	recalled []linewatch.Alarm
+	// atHQ has the track's alarms in HQ's last answer.
+	atHQ []health.Alarm
 	// copied has those of the track's Standing that another machine has had.
 	copied []string
 }
@@ -137,7 +139,14 @@ func (w *Watcher) Report(now time.Duration) Report {
 		}
 		w.announce(id, now)
 		for _, a := range t.announced {
-			r.Own = append(r.Own, health.Alarm{TrackID: id, Sign: a.Sign})
+			own := health.Alarm{TrackID: id, Sign: a.Sign, Nodes: health.NodesDigest(w.plan.Line(id.Line).Line)}
+			failed := t.FailedAt()
+			if a.Sign != health.ChallengeFailed || len(failed) == 0 {
+				failed = []int64{0}
+			}
+			for _, own.Failed = range failed {
+				r.Own = append(r.Own, own)
+			}
 		}
 		for _, a := range slices.Concat(t.announced, t.recalled) {
 			r.Alarms = append(r.Alarms, health.Alarm{TrackID: id, Sign: a.Sign})

@@ -28,14 +28,16 @@ func (w *Watcher) vouches(id fleet.LineID, now time.Duration) bool {
 func (w *Watcher) Recall(reported time.Duration, saved []health.Alarm) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	signs := map[fleet.TrackID][]health.Sign{}
+	signs, atHQ := map[fleet.TrackID][]health.Sign{}, map[fleet.TrackID][]health.Alarm{}
 	for _, a := range saved {
 		if w.listed(a.TrackID) && a.Sign.Rank() >= 0 {
 			signs[a.TrackID] = append(signs[a.TrackID], a.Sign)
+			atHQ[a.TrackID] = append(atHQ[a.TrackID], a)
 			w.track(a.TrackID)
 		}
 	}
 	for id, t := range w.tracks {
+		t.atHQ = atHQ[id]
 		// Once HQ has taken an end, that must not end a later alarm.
 		maps.DeleteFunc(t.ended, func(sign health.Sign, at time.Duration) bool {
 			return at < reported && !slices.Contains(signs[id], sign)
@@ -55,7 +57,12 @@ func (w *Watcher) pruneRecalled(id fleet.TrackID, now time.Duration) {
 	t := w.track(id)
 	t.recalled = slices.DeleteFunc(t.recalled, func(a linewatch.Alarm) bool {
 		_, ended := t.ended[a.Sign]
-		return ended || hasSign(t.announced, a.Sign) || w.vouches(id.Line, now)
+		if ended || hasSign(t.announced, a.Sign) {
+			return true
+		}
+		return w.vouches(id.Line, now) && !slices.ContainsFunc(t.atHQ, func(saved health.Alarm) bool {
+			return saved.Sign == a.Sign && saved.NodesChanged(w.plan.Line(id.Line).Line)
+		})
 	})
 }
 
@@ -77,7 +84,13 @@ func (t *track) guidance() linewatch.Guidance {
 }
 
 // endRecalled ends those that a new entry would end if they were the track's own, and names them in an acceptance.
+// The entry follows the failed challenges that HQ has, so that they stay ended when the machines that had them return.
 func (t *track) endRecalled(now time.Duration, e *linewatch.Entry) {
+	for _, a := range t.atHQ {
+		if a.Failed != 0 && hasSign(t.shown(), a.Sign) && !slices.Contains(t.FailedAt(), a.Failed) {
+			e.Follows = append(e.Follows, linewatch.FailureName(a.Failed))
+		}
+	}
 	t.recalled = slices.DeleteFunc(t.recalled, func(a linewatch.Alarm) bool {
 		if e.IsChallenge() && (e.Failed() || a.Sign != health.ChallengeFailed) {
 			return false
