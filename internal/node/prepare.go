@@ -44,7 +44,7 @@ func (n *node) servePrepare(ctx context.Context, _ pki.Name, p poll.Prepare) (ap
 	switch {
 	case p.Asked >= 0 && p.Asked < len(p.Announcements):
 		asked = p.Announcements[p.Asked]
-		n.update(func(now time.Duration) { n.rules.Announce(now, p.Announcements, asked.Key) })
+		n.update(func(now time.Duration) { n.rules.Announce(now, p.Announcements, asked.Ref()) })
 	case len(p.Check) > 0:
 		return n.prepared(p.Check), nil
 	default:

@@ -23,7 +23,7 @@ const (
 
 // prepare takes a changeover's announcement over the API, and passes it on.
 func (s *site) prepare(ctx context.Context, _ string, p api.Prepare) (api.Preparation, error) {
-	p, err := s.announcements.Note(clock.Now(), p)
+	p, err := s.announcements.NoteCall(clock.Now(), p)
 	if err != nil {
 		return api.Preparation{}, err
 	}

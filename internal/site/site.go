@@ -146,6 +146,7 @@ func newSite(m *host.Machine) (*site, error) {
 		link:     rpc.Compressing(rpc.NewLinkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
 		bulkLink: rpc.NewFarClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
+	s.announcements.Agent = m.Identity.Name.ID
 	var err error
 	if len(memory.Audit) == 0 {
 		if memory.Audit, err = loadEarlierAudit(filepath.Join(cfg.Data, "audit")); err != nil {

@@ -17,6 +17,8 @@ import (
 type announcement struct {
 	key    string
 	models []fleet.ModelName
+	// copies has each agent's id for a message that came without one. It is never changed in place.
+	copies map[string]string
 	// at is when an agent first had it. A message's delay can only make that look later, so the earliest date stands.
 	at time.Duration
 	// taken says that its names have been prepared.
@@ -36,13 +38,13 @@ func (n *Node) PrepareProduct(now time.Duration, id string, models []fleet.Model
 	a := poll.Announcement{Key: poll.AnnouncementKey(id, models), Models: models}
 	n.now = now
 	if id == "" && slices.ContainsFunc(models, func(model fleet.ModelName) bool { return !n.prepared(model) }) {
-		n.usage.announcements = slices.DeleteFunc(n.usage.announcements, func(known announcement) bool { return known.key == a.Key })
+		n.usage.announcements = slices.DeleteFunc(n.usage.announcements, func(known announcement) bool { return known.is(a.Key) })
 	}
 	n.Announce(now, []poll.Announcement{a}, a.Key)
 	return a
 }
 
-// Announce takes an agent's list, and prepares the announcement that it asks after and the later ones.
+// Announce takes an agent's list, and prepares the announcement that it asks after, by its Ref, and the later ones.
 func (n *Node) Announce(now time.Duration, list []poll.Announcement, asked string) {
 	n.now = now
 	u := &n.usage
@@ -68,9 +70,40 @@ func (n *Node) Announce(now time.Duration, list []poll.Announcement, asked strin
 	u.rankByList()
 }
 
-// place returns an announcement's index, or -1.
-func (u *usage) place(key string) int {
-	return slices.IndexFunc(u.announcements, func(a announcement) bool { return a.key == key })
+func (a announcement) is(ref string) bool {
+	return len(a.copies) == 0 && a.key == ref || slices.Contains(slices.Collect(maps.Values(a.copies)), ref)
+}
+
+// place returns the index of the announcement with that Ref, or -1.
+func (u *usage) place(ref string) int {
+	return slices.IndexFunc(u.announcements, func(a announcement) bool { return a.is(ref) })
+}
+
+// find returns the index at which the node has the announcement already, or -1. Each agent hears each of the broker's messages
+// once. So a new copy belongs to the first such message that has none from its agent, and is otherwise a new message.
+func (u *usage) find(heard poll.Announcement, at time.Duration) int {
+	if len(heard.Copies) == 0 {
+		return u.place(heard.Key)
+	}
+	agents := slices.Sorted(maps.Keys(heard.Copies))
+	for _, agent := range agents {
+		if i := u.place(heard.Copies[agent]); i >= 0 {
+			return i
+		}
+	}
+	return slices.IndexFunc(u.announcements, func(a announcement) bool {
+		hasCopy := slices.ContainsFunc(agents, func(agent string) bool { return a.copies[agent] != "" })
+		return a.key == heard.Key && len(a.copies) > 0 && !hasCopy && (at-a.at).Abs() <= poll.MaxBrokerLag
+	})
+}
+
+// addCopies keeps the copies that it has, since a line mate may have paired them otherwise.
+func (a *announcement) addCopies(heard map[string]string) {
+	if len(heard) > 0 {
+		all := maps.Clone(heard)
+		maps.Copy(all, a.copies)
+		a.copies = all
+	}
 }
 
 // merge takes the list of an agent or a line mate.
@@ -78,10 +111,11 @@ func (u *usage) merge(now time.Duration, list []poll.Announcement) {
 	u.announcements = slices.DeleteFunc(u.announcements, func(a announcement) bool { return now-a.at >= poll.AnnouncedFor })
 	for _, a := range list {
 		at := now - max(0, a.Age)
-		if i := u.place(a.Key); i >= 0 {
+		if i := u.find(a, at); i >= 0 {
 			u.announcements[i].at = min(u.announcements[i].at, at)
+			u.announcements[i].addCopies(a.Copies)
 		} else {
-			u.announcements = append(u.announcements, announcement{key: a.Key, models: a.Models, at: at})
+			u.announcements = append(u.announcements, announcement{key: a.Key, models: a.Models, copies: a.Copies, at: at})
 		}
 	}
 	slices.SortStableFunc(u.announcements, func(a, b announcement) int { return cmp.Compare(a.at, b.at) })
@@ -102,14 +136,14 @@ func (u *usage) rankByList() {
 
 func (u *usage) list(now time.Duration) (list []poll.Announcement) {
 	for _, a := range u.announcements {
-		list = append(list, poll.Announcement{Key: a.key, Models: a.models, Age: now - a.at})
+		list = append(list, poll.Announcement{Key: a.key, Models: a.models, Age: now - a.at, Copies: a.copies})
 	}
 	return list
 }
 
 // Replaced reports whether a later announcement has come, and one of this one's names has no slot.
 func (n *Node) Replaced(a poll.Announcement) bool {
-	return n.usage.place(a.Key) < len(n.usage.announcements)-1 && slices.ContainsFunc(a.Models, func(model fleet.ModelName) bool { return !n.hasSlot(model) })
+	return n.usage.place(a.Ref()) < len(n.usage.announcements)-1 && slices.ContainsFunc(a.Models, func(model fleet.ModelName) bool { return !n.hasSlot(model) })
 }
 
 // Announced returns the names whose runs have been announced, and have yet to begin.

@@ -14,6 +14,10 @@ const (
 	MaxAnnouncements = 100
 )
 
+// MaxBrokerLag is the most by which one agent can hear a broker's message after the other. One that is held up for longer
+// drops the message, or its connection.
+const MaxBrokerLag = 30 * time.Second
+
 // Prepare passes a changeover's announcement from a site agent to a node.
 type Prepare struct {
 	Line fleet.LineID `json:"line"`
@@ -32,6 +36,17 @@ type Announcement struct {
 	Key    string            `json:"key"`
 	Models []fleet.ModelName `json:"models"`
 	Age    time.Duration     `json:"age"`
+	// Copies is set for a message without an id that every agent hears. Its Key then says only which names it has, so each
+	// agent adds an id of its own making, under its own name.
+	Copies map[string]string `json:"copies,omitempty"`
+}
+
+// Ref returns what tells the announcement from the others in one agent's list.
+func (a Announcement) Ref() string {
+	for _, id := range a.Copies {
+		return id
+	}
+	return a.Key
 }
 
 // AnnouncementKey is the same for each repeat of an announcement, at either agent.

@@ -21,6 +21,9 @@ import (
 
 // Lists has each line's announcements, oldest first. The zero value is ready.
 type Lists struct {
+	// Agent is the name of the agent that keeps them.
+	Agent string
+
 	mu    sync.Mutex
 	plan  *plan.Plan
 	lines map[fleet.LineID][]entry
@@ -31,6 +34,8 @@ type entry struct {
 	at time.Duration
 	// madeID says that its sender gave no id. It is then repeated by the same names, but only until it is answered.
 	madeID, answered bool
+	// broadcast says that the other agent has probably heard the same message.
+	broadcast bool
 }
 
 func (e entry) is(p api.Prepare) bool { return e.ID == p.ID && slices.Equal(e.Models, p.Models) }
@@ -42,8 +47,18 @@ func (l *Lists) SetPlan(p *plan.Plan) {
 	l.plan = p
 }
 
-// Note puts an announcement at the end of its line's list, unless it is a repeat. It returns it as the other methods take it.
+// Note puts an announcement from the broker at the end of its line's list, unless it is a repeat. It returns it as the other
+// methods take it.
 func (l *Lists) Note(now time.Duration, p api.Prepare) (api.Prepare, error) {
+	return l.note(now, p, true)
+}
+
+// NoteCall is Note for an announcement that was sent to this agent alone.
+func (l *Lists) NoteCall(now time.Duration, p api.Prepare) (api.Prepare, error) {
+	return l.note(now, p, false)
+}
+
+func (l *Lists) note(now time.Duration, p api.Prepare, broadcast bool) (api.Prepare, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p, _, err := l.check(p)
@@ -56,7 +71,7 @@ func (l *Lists) Note(now time.Duration, p api.Prepare) (api.Prepare, error) {
 		return list[i].Prepare, nil
 	}
 	list = slices.DeleteFunc(list, sameUnnamed)
-	e := entry{Prepare: p, at: now, madeID: p.ID == ""}
+	e := entry{Prepare: p, at: now, madeID: p.ID == "", broadcast: broadcast}
 	if e.madeID {
 		e.ID = rand.Text()
 	}
@@ -117,7 +132,11 @@ func (l *Lists) Request(now time.Duration, p api.Prepare, to fleet.Node) poll.Pr
 	}
 	now = max(now, list[len(list)-1].at)
 	for _, e := range list {
-		request.Announcements = append(request.Announcements, poll.Announcement{Key: poll.AnnouncementKey(e.ID, e.Models), Models: e.Models, Age: now - e.at})
+		a := poll.Announcement{Key: poll.AnnouncementKey(e.ID, e.Models), Models: e.Models, Age: now - e.at}
+		if e.madeID && e.broadcast {
+			a.Key, a.Copies = poll.AnnouncementKey("", e.Models), map[string]string{l.Agent: e.ID}
+		}
+		request.Announcements = append(request.Announcements, a)
 	}
 	request.Asked = asked
 

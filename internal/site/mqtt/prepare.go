@@ -132,8 +132,8 @@ func (s *session) hearReadiness(ctx context.Context, r Readiness) {
 	p := s.preparations[i]
 	p.cancel()
 	s.forget(p)
-	// Without ids, nodes cannot tell that two agents mean the same announcement. If this one is behind, it may have made the
-	// one before look new, so they must get this one from it too.
+	// Without ids, nodes of release 5 cannot tell that two agents mean the same announcement. If this one is behind, it may
+	// have made the one before look new, so they must get this one from it too.
 	if r.ID == "" && s.Announcements.FollowsWithin(p.noted, heartbeat) {
 		s.workers.Go(func() { _, _ = s.Prepare(ctx, p.noted) }) // it has its answer
 	}
