@@ -77,13 +77,18 @@ func (l *Line) Serves(v plan.Version) bool {
 	return slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Serves(v) })
 }
 
-// FailsOn reports whether the version is known not to load or fit on some node of the line, and none serves it.
+// FailsOn reports whether the version is known not to load, fit or keep up on some node of the line, and none serves it.
 func (l *Line) FailsOn(v plan.Version) bool {
 	return !l.Serves(v) && slices.ContainsFunc(l.Nodes, func(n Node) bool {
 		cause := n.Report.Cause
 		failed := cause == health.LoadFailed || cause == health.FailedOnLineMate || cause == health.DiskFull
 		return n.Known() && !n.Maintenance && (failed && n.Report.About == v || n.Report.FailedOn == v)
 	})
+}
+
+// TooSlowFor reports whether some node of the line is known to have given the version up for its speed.
+func (l *Line) TooSlowFor(v plan.Version) bool {
+	return slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Known() && n.Report.TooSlow && n.Report.FailedOn == v })
 }
 
 // Status returns the row as people and their programs see it.

@@ -108,6 +108,8 @@ func (n *Node) Trouble() string {
 		return "has yet to send a fresh report"
 	case cause == health.FailsOnParts:
 		return fmt.Sprintf("%s (%s)", cause.Words(), r.Failing)
+	case cause == health.LoadFailed && r.TooSlow:
+		return fmt.Sprintf("has given up the model, which is too slow for its line's parts (%s)", r.FailedOn)
 	case cause != "" && r.About != "":
 		return fmt.Sprintf("%s (%s)", cause.Words(), r.About)
 	case cause != "":

@@ -64,9 +64,12 @@ func drawNode(p *page, n api.NodeDetail) {
 		return
 	}
 	p.gap()
-	if n.Failure.Words != "" {
+	switch {
+	case n.Failure.TooSlow:
+		p.line(alarm.of("%s has been too slow for the line's parts. ", n.Failure.Version), plain.of("The version before it had time for them."))
+	case n.Failure.Words != "":
 		p.line(alarm.of("%s failed to load: ", n.Failure.Version), plain.of("%s", n.Failure.Words))
-	} else {
+	default:
 		p.line(alarm.of("%s has crashed or hung since the node started. ", n.Failure.Version), plain.of("Its last words may tell of a part, so they stay in the plant."))
 	}
 	p.line(faint.of("In the plant, this has the whole log: kestrel plant logs %s", n.ID))

@@ -31,6 +31,8 @@ type Track struct {
 	Failing plan.Version `json:"failing,omitempty"`
 	// FailedOn is the version that the node needs next, if that has failed there. Cause may name a passing wait, or the next try.
 	FailedOn plan.Version `json:"failed_on,omitempty"`
+	// TooSlow says that FailedOn did load and run, and was given up because it had no time for the line's parts.
+	TooSlow bool `json:"too_slow,omitempty"`
 	// LoadMillis is how long the serving version took to load.
 	LoadMillis int64 `json:"load_ms,omitempty"`
 	// Idle says that the name is loaded but has had no part for health_max_age, on a line with several names.

@@ -55,6 +55,8 @@ type Failure struct {
 	// Words says why a load failed. It and RunnerVersion are the only text that leaves a plant. It comes from a process that was given no part.
 	// It is empty if the model had loaded, and so may have seen some.
 	Words string `json:"words,omitempty"`
+	// TooSlow says that the model neither failed to load nor crashed, and had no time for the line's parts.
+	TooSlow bool `json:"too_slow,omitempty"`
 }
 
 // MaxFailureWords is the most characters in a Failure's Words.

@@ -131,7 +131,7 @@ func (n *node) giveUpIfTooSlow(j *job, late *opinion) bool {
 		return false
 	}
 	slog.Error("gave up a candidate: "+tooSlow, "version", candidate.version)
-	n.vitals.failed(health.Failure{Version: candidate.version, Words: tooSlow})
+	n.vitals.failed(health.Failure{Version: candidate.version, Words: tooSlow, TooSlow: true})
 	n.step(now)
 	return true
 }
@@ -150,7 +150,7 @@ func (n *node) leaveIfSlowedDown(j *job, serving, fallback *slot) bool {
 	}
 	slog.Error("restarting a good version: "+tooSlow, "version", serving.version, "per_part", w.PerPart)
 	n.counters.Crashes.Add(1)
-	n.vitals.failed(health.Failure{Version: serving.version})
+	n.vitals.failed(health.Failure{Version: serving.version, TooSlow: true})
 	n.step(now)
 	return true
 }

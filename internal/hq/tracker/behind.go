@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel/internal/account"
@@ -15,12 +16,24 @@ import (
 
 // lag covers the lines that should serve a good version, and have no node that is known to.
 type lag struct {
-	// On the failed ones it does not load or fit. The others may yet get it.
-	failed, others []fleet.Scope
+	// On the failed ones it does not load or fit, and on the slow ones it has no time for the parts. The others may yet get it.
+	failed, slow, others []fleet.Scope
+}
+
+// failures says where the version has been given up, and why. It is "" if nowhere.
+func (l lag) failures() string {
+	var all []string
+	if len(l.failed) > 0 {
+		all = append(all, "it does not load or fit on "+prose.Some(l.failed))
+	}
+	if len(l.slow) > 0 {
+		all = append(all, "it is too slow for the parts of "+prose.Some(l.slow))
+	}
+	return strings.Join(all, ", and ")
 }
 
 func (t *Tracker) lag(s *rollout.State, v plan.Version, lines iter.Seq[fleet.Line], now time.Duration) lag {
-	failed, others := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
+	failed, slow, others := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
 	var row account.Line
 	model := s.NameOf(v)
 	for line := range lines {
@@ -33,11 +46,12 @@ func (t *Tracker) lag(s *rollout.State, v plan.Version, lines iter.Seq[fleet.Lin
 		row = t.track(row.Nodes, s, line, model, now)
 		expected := slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return !n.Maintenance && !n.NotBuilt })
 		if expected && t.uses(line, model) && !row.Serves(v) {
-			failed[line.ID] = row.FailsOn(v)
-			others[line.ID] = !failed[line.ID]
+			slow[line.ID] = row.TooSlowFor(v)
+			failed[line.ID] = row.FailsOn(v) && !slow[line.ID]
+			others[line.ID] = !row.FailsOn(v) && !slow[line.ID]
 		}
 	}
-	return lag{cover(s, failed), cover(s, others)}
+	return lag{cover(s, failed), cover(s, slow), cover(s, others)}
 }
 
 func cover(s *rollout.State, lines map[fleet.LineID]bool) []fleet.Scope {
@@ -57,9 +71,9 @@ func (t *Tracker) Lacking(s *rollout.State, v plan.Version, now time.Duration) (
 	if len(lag.others) > 0 {
 		lacking.Warnings = []string{fmt.Sprintf("no node is known to serve %s on %s: 'kestrel status' says why", v, prose.Some(lag.others))}
 	}
-	if len(lag.failed) > 0 {
-		lacking.Refusal = fmt.Errorf("%w: the rollout of %s is done, but it does not load or fit on %s: those nodes keep trying, and 'kestrel status' says why they fail",
-			rollout.ErrRefused, v, prose.Some(lag.failed))
+	if failures := lag.failures(); failures != "" {
+		lacking.Refusal = fmt.Errorf("%w: the rollout of %s is done, but %s: those nodes keep trying, and 'kestrel status' says why they fail",
+			rollout.ErrRefused, v, failures)
 	}
 	return lacking
 }

@@ -57,8 +57,8 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, holds []api.Hold
 		})
 	}
 	if r.Phase == api.Done {
-		if failed := t.lag(s, r.Version, t.linesConcerned(r.Version), now).failed; len(failed) > 0 {
-			view.Reason += "; it does not load or fit on " + prose.Some(failed)
+		if failures := t.lag(s, r.Version, t.linesConcerned(r.Version), now).failures(); failures != "" {
+			view.Reason += "; " + failures
 		}
 		if unheard := s.MayHaveRolledBack(r.Release); len(unheard) > 0 {
 			view.Reason += fmt.Sprintf("; no further line takes it until HQ hears %s, which may have a rollback that HQ has lost: "+

@@ -31,6 +31,7 @@ func (t *Track) TooSlow(now time.Duration, v plan.Version) bool {
 		return false
 	}
 	t.versions.fail(now, t.newestPlace(v))
+	t.versions.setSlow(v, true)
 	return true
 }
 
@@ -53,6 +54,7 @@ func (t *Track) SlowedDown(now time.Duration, v plan.Version) bool {
 	}
 	t.noteGivenUp()
 	t.Crashed(now, v)
+	t.versions.setSlow(v, true)
 	return true
 }
 
@@ -69,6 +71,7 @@ func (t *Track) weighRespite() {
 		*r = respite{}
 	case r.lineMateAway == 0 && t.allLineMates(hadItsShare):
 		t.fail(t.now, c.Version)
+		t.versions.setSlow(c.Version, true)
 		*r = respite{}
 	case r.lineMateAway == 0:
 		if !t.before(r.began + 3*AskTimeout) {

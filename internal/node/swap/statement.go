@@ -81,7 +81,7 @@ func (t *Track) report(duty Duty, fetch health.Fetch) health.Track {
 		r.NoSlot = t.cramped && t.needed(t.model) && (t.hasNewer() || t.hasSecond())
 	}
 	if t.versions.failed(t.aim.Version) {
-		r.FailedOn = t.aim.Version
+		r.FailedOn, r.TooSlow = t.aim.Version, t.versions.record(t.aim.Version).Slow
 	}
 	if t.line.Parks() && fetch.Version != t.aim.Version {
 		fetch = health.Fetch{}

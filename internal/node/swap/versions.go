@@ -16,6 +16,8 @@ type Strike struct {
 	Count int `json:"count"`
 	// Survived says that the node has seen the version fail, and so was not killed by it.
 	Survived bool `json:"survived,omitempty"`
+	// Slow says that its last failure was to have no time for the line's parts.
+	Slow bool `json:"slow,omitempty"`
 	// Mended is how many of Count came before the version last loaded. They only lengthen the rest after a further failure.
 	Mended int `json:"mended,omitempty"`
 }
@@ -84,7 +86,7 @@ func (vs *versions) mend(v plan.Version) {
 	if s.Survived {
 		s.Mended = s.Count
 	}
-	s.Count, s.Survived = s.Mended, false
+	s.Count, s.Survived, s.Slow = s.Mended, false, false
 	vs.setRecord(v, s)
 	delete(vs.failedAt, v)
 }
@@ -174,8 +176,17 @@ func (vs *versions) fail(now time.Duration, r plan.Release) {
 		strikes = 0
 	}
 	vs.strike(r, strikes, true)
+	vs.setSlow(r.Version, false)
 	vs.failedAt[r.Version] = now
 	vs.setWorks(r.Version, false)
+}
+
+// setSlow notes whether the failure that has just been recorded was one of speed.
+func (vs *versions) setSlow(v plan.Version, slow bool) {
+	if s := vs.record(v); s.Slow != slow {
+		s.Slow = slow
+		vs.setRecord(v, s)
+	}
 }
 
 // passed returns the versions that have loaded and warmed up here, even if they have crashed on a part since.

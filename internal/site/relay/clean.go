@@ -52,7 +52,8 @@ func (a *Agent) cleanTrack(t health.Track) health.Track {
 	c := health.Track{
 		Model: t.Model, Epoch: t.Epoch, Serving: a.known(t.Serving), Since: t.Since, Invited: t.Invited, Second: a.known(t.Second),
 		State: health.Pending, Cause: knownCause(t.Cause), About: a.known(t.About),
-		Failing: a.known(t.Failing), FailedOn: a.known(t.FailedOn), LoadMillis: t.LoadMillis, Idle: t.Idle, NoSlot: t.NoSlot, Uncapped: t.Uncapped,
+		Failing: a.known(t.Failing), FailedOn: a.known(t.FailedOn), TooSlow: t.TooSlow,
+		LoadMillis: t.LoadMillis, Idle: t.Idle, NoSlot: t.NoSlot, Uncapped: t.Uncapped,
 	}
 	for _, i := range t.Impairments {
 		if i.Known() && !slices.Contains(c.Impairments, i) {

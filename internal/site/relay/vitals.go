@@ -11,7 +11,7 @@ func (a *Agent) addVitals(e *Exchange, n *node) {
 	v := health.Vitals{ID: n.said.Report.ID, Boot: n.said.Report.Boot, Seq: n.vitals.Seq, Usage: n.vitals.Usage}
 	v.RunnerVersion = fmt.Sprintf("%.*s", health.MaxRunnerVersion, n.vitals.RunnerVersion)
 	if f := n.vitals.Failure; a.known(f.Version) != "" {
-		v.Failure = health.Failure{Version: f.Version, Words: fmt.Sprintf("%.*s", health.MaxFailureWords, f.Words)}
+		v.Failure = health.Failure{Version: f.Version, Words: fmt.Sprintf("%.*s", health.MaxFailureWords, f.Words), TooSlow: f.TooSlow}
 	}
 	// The leader takes a new boot only from a report that names a beacon of its own.
 	if v.Seq > 0 && n.tenure == a.link.last.Tenure && v != a.link.vitals[v.ID] {
