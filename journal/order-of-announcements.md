@@ -35,4 +35,18 @@ An agent now passes on an answered announcement without an id once, if another c
 
 **What held.** A correction by command beside a frozen agent, and a burst of 131 with ids. Without ids, a return to a displaced product is refused until its first announcement has been answered, which takes about 8 s. Release 5 refused the right product in 4 of 6 rounds without ids, and this release in none of the same 6. With one of its agents or nodes left, the burst ended wrongly too.
 
-**A second tester,** also a model, froze one agent for 1 to 3 s before both announcements. Without ids, 10 of 103 rounds still went wrong: nine unloaded the right product for a moment, and one refused it. Release 5 failed in 14 of 28. With ids, none of 49 did. That is [open](../docs/known-issues.md#lines).
+**A second tester,** also a model, froze one agent for 1 to 3 s before both announcements. Without ids, 10 of 103 rounds still went wrong: nine unloaded the right product for a moment, and one refused it. Release 5 failed in 14 of 28. With ids, none of 49 did.
+
+## Pairing the agents' copies
+
+The cause was that each agent made its own id, so a node took one message for two. Now such a message's key has only its names, and each agent's id goes beside it as a *copy*.
+Each agent hears each message once. So a node gives a new copy to the first such message that has none from that agent, and the earlier date stands. A second copy from the same agent is a new message.
+
+| Option | Why not |
+|---|---|
+| Number each product's messages at the agent | After one restart or missed message the agents' numbers differ for good, and a restarted agent's first message is taken for an old one |
+| Drain the socket before passing a message on | It mends the order within one list. The date stays late, so a correction by command at the other agent is still undone |
+| Pair copies however far apart they are | With the agents down in turn, as in an upgrade, a real return to a product would be refused for ten minutes |
+
+Only the pairing was built. Copies pair within 30 s, since an agent that is held up for longer drops the message or its connection. Calls to one agent's API are never paired.
+If one agent alone hears a product, and within 30 s the other alone hears a return to it, that return is refused once, and its answer says so. The tests are of the rule: the tester's 103 rounds on real processes were not repeated.
