@@ -13,7 +13,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -146,7 +145,9 @@ func TestARunnerThatIsChangedWithoutARestartIsNoticedAtTheNextRollout(t *testing
 		}
 		return nil
 	})
-	knownissue.Expect(t, noticed, "v2 serves under the changed runner, and the gate takes its misses for v2's own")
+	if !noticed {
+		t.Error("v2 serves under the changed runner, and the gate takes its misses for v2's own")
+	}
 }
 
 func TestOneLinesChangedRunnerWithdrawsNoVersion(t *testing.T) {
@@ -219,4 +220,37 @@ func (l *probeLine) judgeAt(node string, kind byte) (oip.Verdict, error) {
 	request, err := oip.NewRequest(l.next(kind))
 	must(l.t, err)
 	return request.Send(l.t.Context(), &http.Transport{DisableKeepAlives: true}, l.process(node).URL)
+}
+
+// The node's first load since its start is of files that it has never loaded, so it has no scores to compare them with.
+func TestAVersionThatANodeFirstLoadsAfterItsRunnerHasChangedIsNotTrusted(t *testing.T) {
+	const node = "p01/l01/n2"
+	changed := filepath.Join(t.TempDir(), "changed")
+	l := up(t, setup{fleet: onePlant, model: probe{Changed: changed}.folder(t)}).probeLine()
+	l.restartNode(node, 1)
+	l.publishProbe("v2", probe{Changed: changed, Hardy: true})
+	l.kill(node)
+	l.run("rollback", "v1", "--to", "v2", "--reason", "test")
+	l.await(func() error {
+		if v, err := l.judgeAt(bothNodes[0], plainFrame); v.Version != "v2" {
+			return errors.Join(err, errors.New("v2 does not serve"))
+		}
+		return nil
+	})
+	// With no line mate to differ from, only the node's own check can mark the verdict.
+	l.kill(bothNodes[0])
+	must(t, os.WriteFile(changed, nil, 0o600))
+	l.boot(node)
+	l.await(func() error {
+		if v, err := l.judgeAt(node, plainFrame); v.Version != "v2" {
+			return errors.Join(err, errors.New("v2 does not serve"))
+		}
+		return nil
+	})
+	if l.loggedAnywhere("has moved scores") == 0 {
+		t.Error("the node trusts v2 under the changed runner")
+	}
+	if v, err := l.judgeAt(node, defectFrame); err != nil || !v.Reject && !v.Reinspect {
+		t.Errorf("a defect got %+v, %v", v, err)
+	}
 }

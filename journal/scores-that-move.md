@@ -54,11 +54,25 @@ A model that had written none of this tried it on real processes.
 | A node that was off during an acceptance later learned a lost region, and passed defects unmarked. Release 5 marked them | Its five minutes began when it heard of the acceptance | They begin at the agents' last answer before it, so no two clocks are compared. A node that has had no such answer takes its line mates' sizes |
 | A plant's `never` was still lost on a line, if the line's threshold had been published first | The second model was the same on that line, and so was spared | Only a model that itself turned the class on spares another. Release 5 did not note that, so a model of its own spares only one that leaves the plant's thresholds alone too |
 
-**Open.** If a runner is replaced and the node is not restarted, the baseline runs under the old one, and the next candidate has its first load under the new. The gate then charges the candidate with the runner's misses.
-Refusing a candidate whenever the runner's file has changed would cancel rollouts after every sound upgrade. Loading the baseline again before each candidate would show it, but doubles the loads of a rollout. Neither was built.
-
 **What held.** The ONNX example under a wrapper that scaled scores by 0.503: every verdict was marked, a minute of labels withdrew nothing, a rollback took 0.2 s, and undoing the change ended the marks.
 `rollback --to` loaded an old version under a runner without numbers. The PyTorch runner objected to all 14 further models that learn, and to none of 9 sound ones.
 
 **A second tester,** also a model, broke the mend for first loads with a restart. A one-slot line had moved scores, and a rollback took it to a version that it had not loaded since its upgrade. That was marked until the nodes restarted. It then passed defects unmarked, and was marked once the change was undone. A new product did the same.
-The doubt was only in memory, and ended when the rolled-back version left the plan. Such a first load is now saved as doubted, and stays marked until its scores change. A model that the change never affected therefore needs `forget-scores`. A node still trusts a first load that comes before any moved version's since its start.
+The doubt was only in memory, and ended when the rolled-back version left the plan. We then saved such a first load as doubted, until its scores changed.
+
+## First loads: a control instead of three guesses
+
+By then the check had a case for each find, and each inferred from other loads that the runner had changed. Two holes were left. A runner that was replaced without a restart ran the next candidate unchecked, and the gate blamed the candidate.
+And a node that came back with a changed runner, and first loaded a version that was new to it, passed defects unmarked.
+
+| Option | Outcome |
+|---|---|
+| Record the runner's identity, and doubt every first load under another | It would cancel a rollout after each sound upgrade, even of the C library. It also misses the known test, whose runner changes its scores and no file, as a kernel driver or an imported script does |
+| Always load an earlier version first, as a control | It sees both, but doubles the load that a rollback or a changeover waits for |
+| **Both** | Chosen. The identity says when a control is needed, and the control says whether the change matters |
+
+The identity is the program's path, and the size and time of each file whose code the process has mapped after its warm-up. Hashing PyTorch's libraries would take seconds at each load.
+A candidate always gets a control, since nothing urgent waits for it. Another first load gets one only after a start or a changed file, for at most 30 s. With no earlier version on the disk, the recorded identity decides, and an unknown one marks the verdicts.
+
+**Cost.** A candidate's first load on a node takes one more load, which a one-slot node spends out of service. Simulated models have no runner, so the lab's figures do not show this.
+A doubted version no longer becomes trusted because its scores change, since a second wrong runner would do that too. If no file shows the change and the moved version has been deleted, it takes `forget-scores`.

@@ -1,10 +1,6 @@
 package node
 
-import (
-	"context"
-
-	"kestrel/internal/node/runtime"
-)
+import "context"
 
 // noteServing tells the slots which of them give verdicts. It needs n.mu.
 func (n *node) noteServing() {
@@ -26,6 +22,6 @@ func (n *node) protectServing(context.Context, uint64) {
 	}
 	n.mu.Unlock()
 	for s, serving := range serves {
-		runtime.SetServing(s.model, serving)
+		s.model.SetServing(serving)
 	}
 }

@@ -57,11 +57,12 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	if load.ID == 0 {
 		return
 	}
+	doubt := n.ownScores.doubtAbout(load, stored{ctx, n, load.Candidate})
 	began := clock.Now()
 	model, err := n.loadAndVerify(ctx, load)
 	proven, moved := false, false
 	if err == nil {
-		moved, err = n.compareWithFirstLoad(load, model)
+		moved, err = n.compareWithFirstLoad(load, model, doubt)
 	}
 	if err == nil && load.Candidate {
 		proven, err = n.trySafeFrame(ctx, load, model)
@@ -70,13 +71,13 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	switch {
 	case err == nil:
 		n.counters.Loaded.Add(1)
-		runner, mayLeave := runtime.RunnerOf(model)
+		runner := model.Runner()
 		n.vitals.loaded(load.Version)
-		if mayLeave {
-			n.vitals.change(func(said *health.Vitals) { said.RunnerVersion = runner })
+		if runner.VersionMayLeave() {
+			n.vitals.change(func(said *health.Vitals) { said.RunnerVersion = runner.Version })
 		}
 		n.counters.LoadTime.Store(int64(clock.Now() - began))
-		slog.Info("loaded", "version", load.Version, "took", clock.Now()-began, "runner", runner)
+		slog.Info("loaded", "version", load.Version, "took", clock.Now()-began, "runner", runner.Version)
 		if objection := model.Objection(); objection != nil {
 			slog.Error("this version may give wrong verdicts, so all are marked reinspect", "version", load.Version, "error", objection)
 		}
@@ -137,8 +138,8 @@ func (n *node) loadAndVerify(ctx context.Context, load swap.Load) (runtime.Model
 }
 
 // compareWithFirstLoad refuses a candidate whose scores have moved. Any other version loads, since its line may have nothing else.
-func (n *node) compareWithFirstLoad(load swap.Load, model runtime.Model) (moved bool, _ error) {
-	difference := n.ownScores.check(load, model)
+func (n *node) compareWithFirstLoad(load swap.Load, model runtime.Model, doubt error) (moved bool, _ error) {
+	difference := n.ownScores.check(load.Model.Digest, model, doubt)
 	if difference == nil {
 		return false, nil
 	}

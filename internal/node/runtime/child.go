@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/node/runtime/picture"
 	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/oip"
@@ -36,6 +35,7 @@ type child struct {
 	sampleReply  []byte
 	sampleScores SampleScores
 	objection    error
+	runner       Runner
 }
 
 func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
@@ -56,6 +56,7 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, can
 	} else if err != nil {
 		return nil, err
 	}
+	c.runner = identify(s.kind(), command, c.process)
 	if candidate && !c.process.Loaded.Numbered {
 		c.objection = cmp.Or(c.objection, errUnnumbered)
 	}
@@ -211,22 +212,9 @@ func (c *child) Objection() error { return c.objection }
 
 func (c *child) SampleScores() (SampleScores, bool) { return c.sampleScores, !c.exchange.random }
 
-// SetServing says whether a model gives verdicts. One that does not is the first to be killed when memory runs out.
-func SetServing(m Model, serving bool) {
-	if c, hasRunner := m.(*child); hasRunner {
-		c.process.SetExpendable(!serving)
-	}
-}
+func (c *child) SetServing(serving bool) { c.process.SetExpendable(!serving) }
 
-// RunnerOf returns what a model's runner has said that it is, such as "ONNX Runtime 1.24.2", or "".
-// Only our own runner's words may leave the plant, for the reason that QuoteLoadError gives.
-func RunnerOf(m Model) (version string, mayLeave bool) {
-	c, hasRunner := m.(*child)
-	if !hasRunner {
-		return "", false
-	}
-	return fmt.Sprintf("%.*s", health.MaxRunnerVersion, c.process.Loaded.Version), c.exchange.runtime == onnx
-}
+func (c *child) Runner() Runner { return c.runner }
 
 // Workload is that of the slowest stage.
 func (c *child) Workload() Workload {

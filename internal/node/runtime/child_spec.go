@@ -129,6 +129,8 @@ func (s *childSpec) readOptions(v yamlfile.Value) {
 	}
 }
 
+func (s *childSpec) kind() RunnerKind { return RunnerKind(path.Join(s.runtime, s.provider)) }
+
 func (s *childSpec) needs() api.ModelNeeds {
 	needs := api.ModelNeeds{Tags: s.tags, Runner: path.Join(s.runtime, s.provider)}
 	needs.JPEGHelper = s.takesPictures()

@@ -98,6 +98,10 @@ type Model interface {
 	Objection() error
 	// SampleScores returns false for a model whose scores need not be the same on every machine.
 	SampleScores() (SampleScores, bool)
+	// Runner returns the identity of the software that runs the model.
+	Runner() Runner
+	// SetServing says whether the model gives verdicts. One that does not is the first to be killed when memory runs out.
+	SetServing(serving bool)
 	// Workload says how busy the latest parts keep the model.
 	Workload() Workload
 	// Wait returns ErrCrashed as soon as the model dies, even between parts, and nil once it is closed or if it cannot die.

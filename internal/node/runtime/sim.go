@@ -124,6 +124,10 @@ func (m *simModel) Objection() error { return nil }
 
 func (m *simModel) SampleScores() (SampleScores, bool) { return SampleScores{}, false }
 
+func (m *simModel) Runner() Runner { return Runner{} }
+
+func (m *simModel) SetServing(bool) {}
+
 func (m *simModel) Workload() Workload { return m.running.workload() }
 
 func (m *simModel) Wait() error { return nil }
