@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 )
 
 func (a *app) labBenchCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "bench", Short: "Measure rollback, delivery, the gate, commands, HQ's leader or a node"}
-	cmd.AddCommand(a.benchRollbackCommand(), a.benchDeliveryCommand(), a.benchGateCommand(), a.benchCommandsCommand(), a.benchLeaderCommand(), a.benchNodeCommand())
+	cmd := &cobra.Command{Use: "bench", Short: "Measure rollback, delivery, the gate, commands, HQ's leader, a node or full cores"}
+	cmd.AddCommand(a.benchRollbackCommand(), a.benchDeliveryCommand(), a.benchGateCommand(), a.benchCommandsCommand(), a.benchLeaderCommand(), a.benchNodeCommand(), a.benchCrowdCommand())
 	return cmd
 }
 
@@ -35,9 +36,14 @@ func (a *app) benchFlags(cmd *cobra.Command, s *bench.Setup) {
 	s.ImageSize = cmp.Or(s.ImageSize, 1000)
 	flags.Var((*sizeFlag)(&s.ImageSize), "image-size", "the size of an image")
 	flags.StringVar(&s.Dir, "dir", "", "the `folder` in which to make the lab's, such as /dev/shm (default $TMPDIR)")
+	flags.StringVar(&s.Binary, "binary", "", "the `path` of another build of kestrel to measure (default this one)")
 	s.Logf = a.progressf
 	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
-		s.Binary, err = os.Executable()
+		if s.Binary == "" {
+			s.Binary, err = os.Executable()
+		} else {
+			s.Binary, err = filepath.Abs(s.Binary)
+		}
 		return err
 	}
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -57,9 +56,7 @@ func (a *app) benchLeaderCommand() *cobra.Command {
 	cmd.Flags().IntVar(&b.Runs, "runs", 1, "how many versions to roll out and back")
 	cmd.Flags().IntVar(&b.Names, "names", 0, "how many model names the fleet has besides inspect; a line lists up to 100, and runs 1 to 8")
 	cmd.Flags().IntVar(&b.Rollouts, "rollouts", 0, "how many other rollouts run meanwhile, of uneven size")
-	binary := cmd.Flags().String("binary", "", "the `path` of another kestrel to measure")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		b.Binary = cmp.Or(*binary, b.Binary)
 		results, err := b.Run(cmd.Context())
 		if err != nil {
 			return err

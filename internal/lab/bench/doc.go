@@ -2,7 +2,7 @@
 // Every verdict is checked, and a run with a breach gives no figure.
 //
 // An unjudged part is excused only while a benchmark overloads the machine on purpose: as a whole fleet starts or takes
-// a version, with shared processes, and in Commands and Leader.
+// a version, with shared processes, and in Commands, Leader and Crowd.
 //
 // Rollback runs from the start of the command's process until a camera last gets a verdict of the bad version, which
 // every node was serving as a candidate. With over 48 nodes a core, lines get a tenth of their parts while all nodes
@@ -18,6 +18,8 @@
 // Leader follows a version through the default waves, its promotion and a rollback, with the fleet's page open and the
 // metrics scraped every 5 s. All plants but one are stand-ins, which poll and report by a real agent's rules. They have
 // no delay, send no reference counts and keep no copy of HQ's log.
+//
+// Crowd confines a lab's nodes and agents to a few cores, and counts late parts and context switches stage by stage.
 //
 // Node sends images to nodes that run two tiny models each, and reports their latency, memory and idle CPU.
 package bench

@@ -53,16 +53,18 @@ type Missed struct {
 	Missed int64 `json:"missed"`
 	// Unjudged is how many of the missed parts got no verdict at all.
 	Unjudged int64 `json:"unjudged"`
+	Stalls   int64 `json:"stalls"`
 }
 
 func (m *Missed) add(s traffic.Summary) {
 	m.Parts += s.Parts
 	m.Missed += s.Late + s.Unjudged
 	m.Unjudged += s.Unjudged
+	m.Stalls += s.Stalls
 }
 
 func (m Missed) String() string {
-	return fmt.Sprintf("%d of %d (%d unjudged)", m.Missed, m.Parts, m.Unjudged)
+	return fmt.Sprintf("%d of %d (%d unjudged, %d stalls)", m.Missed, m.Parts, m.Unjudged, m.Stalls)
 }
 
 // neverPassingGate keeps a rollout in its first wave. Its floor on recall is for one-slot nodes, which give no second opinion.

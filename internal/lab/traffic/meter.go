@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -16,7 +17,18 @@ import (
 type Meter struct {
 	mu            sync.Mutex
 	total, recent tally
+	lines         map[fleet.LineID]timeliness
 }
+
+// timeliness is how a line has done since its last verdict in time.
+type timeliness struct {
+	// since is that verdict's time, or when the first part was due that has put the line behind.
+	since           time.Duration
+	behind, stalled bool
+}
+
+// stall is how long a line must give no verdict in time for that to count as one.
+const stall = 500 * time.Millisecond
 
 // Summary is the traffic of a stretch of time.
 type Summary struct {
@@ -24,6 +36,8 @@ type Summary struct {
 	// Late parts got their verdict after the deadline, and Unjudged ones got none.
 	Late     int64 `json:"late"`
 	Unjudged int64 `json:"unjudged"`
+	// Stalls counts the times that a line had parts for half a second, and judged none of them in time.
+	Stalls int64 `json:"stalls"`
 	// Escaped parts were defective, passed and not marked for reinspection.
 	Escaped  int64                  `json:"escaped"`
 	Attempts int64                  `json:"attempts"`
@@ -52,9 +66,41 @@ type tally struct {
 func (m *Meter) Observer() Observer {
 	return Observer{
 		Attempt: func(Attempt) { m.count(func(t *tally) { t.Attempts++ }) },
-		Part:    func(p Part) { m.count(func(t *tally) { t.addPart(p) }) },
+		Part:    m.addPart,
 		Labels:  func(l Labels) { m.count(func(t *tally) { t.addLabels(l) }) },
 	}
+}
+
+func (m *Meter) addPart(p Part) {
+	stalls := m.stallsAt(p)
+	m.count(func(t *tally) {
+		t.addPart(p)
+		if stalls {
+			t.Stalls++
+		}
+	})
+}
+
+// stallsAt reports whether the part is the one with which its line's trouble has become a stall.
+func (m *Meter) stallsAt(p Part) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.lines == nil {
+		m.lines = map[fleet.LineID]timeliness{}
+	}
+	line := m.lines[p.Line]
+	switch {
+	case p.Error == "" && !p.Late:
+		m.lines[p.Line] = timeliness{since: p.Done}
+		return false
+	case line.stalled:
+		return false
+	case !line.behind:
+		line.behind, line.since = true, max(line.since, p.Due)
+	}
+	line.stalled = p.Done-line.since > stall
+	m.lines[p.Line] = line
+	return line.stalled
 }
 
 func (m *Meter) count(add func(*tally)) {
