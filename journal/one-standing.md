@@ -98,8 +98,11 @@ Ignoring every rollout with a fleet file since its start would have needed no fi
 **A way back waited in silence once the newer version was held,** as in release 5. Its lines then serve the older version already, and no part gets a second opinion. Status now asks for a waiver or a cancellation.
 We did not let the wave pass by itself, since that would replace a version for good on a hold that labels may yet lift.
 
-**Still open.** Only rollbacks drop a deleted fallback, so three holds at once still lead to it. Dropping it for a hold would be a lasting change for a passing cause. A plant that is cut off has only three versions in any case.
-Such a plant also lists a way back's wait until it reaches HQ, even if its own rollback has sent the line there.
+**Three holds at once led to a deleted fallback,** since only rollbacks drop one. Dropping it for a hold would be a lasting change for a passing cause, so the standing now passes over it, for HQ, agents and nodes alike.
+It does so only where the line has come down to it, beyond the three that a plant keeps, and a stored one lies below. Calling every deleted release unsound would have marked the verdicts of a node that was off for long, and of a line whose version a restore has lost.
+*Cost:* a node that still has the files does not use them. A plant that is cut off has only three versions in any case.
+
+**A cut-off plant listed a way back's wait** after its own rollback had sent the line there. HQ ended such a wait, and the agent did not. Both now ask the standing.
 
 **What held.** A way back waited for each line's labels, and a cut-off plant's rollback did not wait with it. A line with its spare in maintenance gave no verdict of a version that was blind there, before or after the spare's return.
 HQ's rollbacks passed over a deleted version, `--to` after the gate's rollback moved only the canary, and the report named the lines of `--initial`.

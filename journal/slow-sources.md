@@ -86,4 +86,5 @@ With one agent starved, both starved all the time, or both disks slow, the link 
 **`TestPrefetchYieldsToTheCanaryPlant` had failed once on overloaded cores.** A prefetch gets what the canary plant leaves, and starved agents leave much. With both of them running 100 ms in every 500, the canary plant got 9.6 Mbps and the prefetch 5.8,
 which fails the test. Release 5 gave 5.6 and 9.8. So the rule above is not the likely cause, and the test now runs in virtual time, where nothing starves. I had suspected that a pause moves a plant to another replica, which has its own meter. Pauses of 5 s did not show that.
 
-**During an upgrade,** nodes of release 5 stay with a slow agent that has passed the link on. That agent now writes one chunk at a time, so they took 21 s, and once 50 s, where a plant wholly on release 5 took 7 s. It ends when the nodes are upgraded.
+**During an upgrade,** nodes of release 5 stay with a slow agent that has passed the link on. That agent now writes one chunk at a time, so they took 21 s, and once 50 s, where a plant wholly on release 5 took 7 s. Such a node stays with any source that says it waits.
+So a source that its own machine holds back now says that only to readers that ask for its limit, and the old ones leave it for being slow. In two runs they took 5 s, as with release 5, and the link carried 1.05 and 1.06 copies, against 1.01.

@@ -38,3 +38,8 @@ The end-to-end test fails without each of three parts: the order's reach, the re
 
 Four plants at different stages of an upgrade from the real release 5 all ended the new name after a cut. One node of release 5 gave one unmarked verdict first, since it drops the order.
 A repeat ended nothing where the agent that took it was new, even beside an old one. Given to an old agent, it took the line's last version, as the changelog warns.
+
+**Beside old nodes,** a new agent now sets a plan aside while it brings back files whose rollback HQ has yet to hear, as it does a plan that changes the fleet file. What the plan withdraws goes on at once.
+An order under the new name would have needed no wait, but HQ would take it for a person's or a proof. *Cost:* while some node is old or unheard, a `--to` in that same plan waits for one round trip.
+In the same four plants, only the one with two old agents still gave an unmarked verdict. An old agent's repeat cannot be mended elsewhere: it drops the one fact that tells it from a rollback, so HQ could only guess again.
+`TestANodeOfRelease5GetsNoPlanThatBringsBackWhatItsPlantRolledBack`.

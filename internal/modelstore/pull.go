@@ -46,7 +46,7 @@ func (d *download) get(ctx context.Context, c *call, resource string, read func(
 	silence := time.AfterFunc(c.patience, func() { cancel(errStalled) })
 	defer silence.Stop()
 	if c.Expected {
-		resource += "&wait=true"
+		resource += "&wait=true&limit=true"
 	}
 	if c.bbr.Load() {
 		resource += "&" + rpc.AskBBR

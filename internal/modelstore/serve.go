@@ -183,8 +183,11 @@ func (out *sender) await(s span) error {
 				// A reader sets its window by an answer's first byte, so a wait for a cap must hold that back as a queue would.
 				tell = write
 			}
-			if err := tell(out.w, waitFrame(out.e.strain.limit.Load())); err != nil {
-				return err
+			// A reader of release 5 stays with any source that says it waits, and leaves one that is just slow.
+			if limit := out.e.strain.limit.Load(); limit == 0 || o.Next > s.chunk || out.r.URL.Query().Has("limit") {
+				if err := tell(out.w, waitFrame(limit)); err != nil {
+					return err
+				}
 			}
 			out.nextBeat = time.Now().Add(out.s.times.beat)
 		}

@@ -2,7 +2,9 @@ package modelstore
 
 import (
 	"errors"
+	"net/http"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -107,4 +109,24 @@ func TestWhenAMachineHoldsItsOwnDownloadBack(t *testing.T) {
 			t.Errorf("%s: got %d", name, got)
 		}
 	}
+}
+
+// Such a reader skips the limit in a wait frame, and stays with any source that sends those.
+func TestARelayThatIsHeldBackLetsAReaderOfRelease5Go(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 12)
+	relay, _ := r.hangingDisk()
+	relay.times.dead = time.Hour
+	relay.fetch(r.holder(pki.HQ))
+	eventually(t, "the relay knows that it is slow", func() bool {
+		e := relay.lookup(r.model.Digest)
+		return e != nil && e.strain.limit.Load() != 0
+	})
+	relay.inject(func(w http.ResponseWriter, req *http.Request, store http.Handler) {
+		req.URL.RawQuery = strings.ReplaceAll(req.URL.RawQuery, "&limit=true", "")
+		store.ServeHTTP(w, req)
+	})
+	old := r.machine(pki.Site) // it never measures itself, and so heeds no limit
+	old.times.stall, old.times.strain = time.Second, time.Hour
+	old.fetch(relay, r.holder(pki.HQ)).succeeds()
 }

@@ -11,7 +11,8 @@ import (
 //	GET DIGEST/chunks?from=N&to=M&skip=A&trim=B   a stream of chunks N to M-1, less the first A bytes and the last B
 //
 // from and to may repeat. With wait=true, a store that is about to fetch the model, or is fetching it, keeps the caller
-// waiting for what it lacks. It answers 425 if its download has yet to get the manifest.
+// waiting for what it lacks. It answers 425 if its download has yet to get the manifest. limit=true says that the
+// caller heeds the limit in a frameWait.
 const PathPrefix = "/v1/store/"
 
 // maxRuns keeps a request's URL within what proxies accept.

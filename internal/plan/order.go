@@ -146,7 +146,7 @@ func (r Refusal) Voids(d Decision) bool {
 func (p *Plan) Settles(d Decision) bool {
 	switch {
 	case slices.Contains(p.Withdrawn, d.Version):
-		return !p.awaitsHQ(d.Local)
+		return !p.AwaitsHQ(d.Local)
 	case d.Kind == Suspension:
 		// No plan brings the withdrawal of a name that the plant has never had.
 		foreign := d.Model != "" && p.Epoch > d.Epoch && !slices.ContainsFunc(p.Lines, func(l Line) bool { return l.Lists(d.Model) })

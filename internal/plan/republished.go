@@ -27,8 +27,8 @@ func (p *Plan) Reaches(l Local, v Version) bool {
 	return slices.ContainsFunc(p.Republished, func(r Republication) bool { return r.As == v && r.yieldsTo(l) })
 }
 
-// awaitsHQ reports whether a plant's rollback stops a version of the plan only for as long as the order stands.
-func (p *Plan) awaitsHQ(l Local) bool {
+// AwaitsHQ reports whether a plant's rollback stops a version of the plan only for as long as the order stands.
+func (p *Plan) AwaitsHQ(l Local) bool {
 	return slices.ContainsFunc(p.Republished, func(r Republication) bool { return r.yieldsTo(l) })
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/plan/fence"
 )
 
 func TestALineFallsBackPastADeletedVersion(t *testing.T) {
@@ -45,6 +45,11 @@ func TestHoldsTakeALinePastADeletedVersion(t *testing.T) {
 		s = commit(t, s, HoldFleet{Release: s.Rollouts[v].Release, Ground: plan.GroundSurge, Seq: s.Seq})
 	}
 	wantServes(t, commit(t, s, Rollback{Version: "v5"}), "v1", "p1/l1")
-	sentTo := s.serves(fleet.TrackID{Line: "p1/l1"})
-	knownissue.Expect(t, sentTo == "v1", "the line is sent to %s", sentTo)
+	if sentTo := s.serves(fleet.TrackID{Line: "p1/l1"}); sentTo != "v1" {
+		t.Errorf("the line is sent to %s", sentTo)
+	}
+	plant := (&fence.Memory{Plan: s.Plan("p1")}).Line("p1/l1")
+	if baseline, _ := plant.Baseline(s.Rollouts["v5"].Release); baseline.Version != "v1" {
+		t.Errorf("the plant fetches %s as the baseline", baseline.Version)
+	}
 }

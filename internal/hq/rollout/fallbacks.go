@@ -5,7 +5,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/plan/fence"
 )
 
 // tidyFallbacks follows each rollback, at HQ or in a plant.
@@ -22,7 +21,7 @@ func dropOvertakenWaits(d *draft, model fleet.ModelName) {
 		if h.Alarm() || h.Ended != 0 || d.NameOf(h.Version) != model {
 			continue
 		}
-		if standing := d.StandingOf(model.On(fleet.LineID(h.Scope))); standing.LastResort == fence.Sound && standing.Fallback.Version == h.Version {
+		if d.StandingOf(model.On(fleet.LineID(h.Scope))).HasFallenBackTo(h.Version) {
 			p.Unheld = append(p.Unheld, h.Hold)
 		}
 	}

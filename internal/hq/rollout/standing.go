@@ -59,6 +59,8 @@ func (trackView) Suspended(plan.Version) bool { return false }
 
 func (t trackView) Held(r plan.Release) bool { return t.s.HeldOn(t.id.Line, r) }
 
+func (t trackView) Deleted(r plan.Release) bool { return t.s.Models[r.Version].Deleted }
+
 func (t trackView) Tripped(c plan.Candidate) bool {
 	return slices.ContainsFunc(t.s.Locals[t.id.Line.Plant()], func(l plan.Local) bool { return l.Trips(t.id.Line, c.Since, c.Wave) })
 }

@@ -43,7 +43,7 @@ func (f Fence) Recent(atHand []plan.Version) plan.Track {
 	t := f.track
 	t.Good = slices.DeleteFunc(slices.Clone(t.Good), func(r plan.Release) bool {
 		recent := usable < plan.StockedTaken
-		if recent && r.Taken() && !f.Withdrawn(r.Version) && !f.Suspended(r.Version) && !f.Held(r) {
+		if recent && r.Taken() && !f.Withdrawn(r.Version) && !f.Suspended(r.Version) && !f.Held(r) && !f.rules().passesOver(r) {
 			usable++
 		}
 		return !recent && !slices.Contains(atHand, r.Version)
@@ -94,7 +94,7 @@ func (f Fence) Releases() plan.Releases {
 // Good returns the track's taken releases that are neither withdrawn nor suspended, newest first.
 func (f Fence) Good() []plan.Release {
 	return without(f.track.Good, func(r plan.Release) bool {
-		return !r.Taken() || f.IsFormer(r.Version) || f.Withdrawn(r.Version) || f.Suspended(r.Version)
+		return !r.Taken() || f.IsFormer(r.Version) || f.Withdrawn(r.Version) || f.Suspended(r.Version) || f.rules().passesOver(r)
 	})
 }
 

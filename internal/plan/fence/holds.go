@@ -44,9 +44,11 @@ func (f Fence) Held(r plan.Release) bool {
 // SetAside returns a hold for each release that the track would serve without it, newest first, and under that release's
 // version. An alarm counts before a wait for the line's labels.
 func (f Fence) SetAside() (found []plan.HoldRecord) {
-	holds := f.memory.Holds()
-	for _, bar := range f.Standing().Barred {
-		covering := without(holds, func(h plan.HoldRecord) bool { return !h.Covers(f.roster.ID, bar.Release, f) })
+	holds, standing := f.memory.Holds(), f.Standing()
+	for _, bar := range standing.Barred {
+		covering := without(holds, func(h plan.HoldRecord) bool {
+			return !h.Covers(f.roster.ID, bar.Release, f) || !h.Alarm() && standing.HasFallenBackTo(bar.Version)
+		})
 		if len(covering) > 0 {
 			h := covering[max(0, slices.IndexFunc(covering, plan.HoldRecord.Alarm))]
 			h.Version = bar.Version

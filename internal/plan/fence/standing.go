@@ -15,9 +15,10 @@ const (
 	Sound Why = ""
 	// Suspended means that an operator has asked for its rollback, which HQ has yet to commit.
 	Suspended Why = "suspended"
-	// Deleted and Failed mean that the line could not load it. A node finds that out by trying, so only StandingWithout gives them.
+	// Deleted means that nobody has its files any more.
 	Deleted Why = "deleted"
-	Failed  Why = "failed"
+	// Failed means that the line could not load it. A node finds that out by trying, so only StandingWithout gives this.
+	Failed Why = "failed"
 	// FormerProduct means that it is for a product which the line no longer makes.
 	FormerProduct Why = "former_product"
 	// Held means that an alarm stands on it, or that the line's own labels have yet to clear it.
@@ -35,6 +36,8 @@ type Stops interface {
 	Withdrawn(plan.Version) bool
 	Suspended(plan.Version) bool
 	Held(plan.Release) bool
+	// Deleted reports whether HQ has deleted the release's files.
+	Deleted(plan.Release) bool
 	// Tripped reports whether a disagreement alarm keeps the candidate in shadow.
 	Tripped(plan.Candidate) bool
 }
@@ -69,6 +72,12 @@ func (s Standing) Marked() Why {
 		return Sound
 	}
 	return s.LastResort
+}
+
+// HasFallenBackTo reports whether the version is the line's sound fallback. A wait for labels on a later release of it
+// then keeps nothing from the line.
+func (s Standing) HasFallenBackTo(v plan.Version) bool {
+	return s.LastResort == Sound && s.Fallback.Version == v
 }
 
 // BarredReleases returns Barred without the reasons.
@@ -187,8 +196,30 @@ func (t rules[S]) flaw(r plan.Release) Why {
 		return Held
 	case !r.Taken():
 		return NotTaken
+	case t.passesOver(r):
+		return Deleted
 	}
 	return Sound
+}
+
+// passesOver reports whether holds or suspensions have brought the line down to a deleted release, with a stored one below.
+// The plant may still have the files of those that it keeps ready, and with nothing below, a new publish is the best hope.
+func (t rules[S]) passesOver(r plan.Release) bool {
+	if !t.stops.Deleted(r) {
+		return false
+	}
+	newer, reached := 0, false
+	for _, other := range t.track.Good {
+		if !other.Taken() || t.stops.Withdrawn(other.Version) {
+			continue
+		}
+		gone := newer >= plan.StockedTaken && t.stops.Deleted(other)
+		if !gone && !t.stops.Suspended(other.Version) && !t.stops.Held(other) && !slices.Contains(t.track.Former, other.Version) {
+			return reached
+		}
+		newer, reached = newer+1, reached || gone && other.Same(r)
+	}
+	return false
 }
 
 func (t rules[S]) sameFiles(a, b plan.Release) bool {
@@ -221,7 +252,8 @@ func (t rules[S]) mayFollow(r plan.Release) bool {
 
 func (t rules[S]) baseline(r plan.Release) (plan.Release, bool) {
 	for _, earlier := range t.track.Good {
-		if earlier.Since < r.Since && earlier.Version != r.Version && earlier.Taken() && !t.stops.Withdrawn(earlier.Version) && !t.stops.Held(earlier) {
+		if earlier.Since < r.Since && earlier.Version != r.Version && earlier.Taken() &&
+			!t.stops.Withdrawn(earlier.Version) && !t.stops.Held(earlier) && !t.passesOver(earlier) {
 			return earlier, true
 		}
 	}

@@ -26,7 +26,7 @@ type offer struct {
 func (a *Agent) Offer(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	switch {
 	case p.Epoch <= a.Offered() || !p.Covers(a.memory.Plan.Point()):
-	case a.memory.Plan == nil || sameFleet(a.memory.Plan, p) && !addsToken(a.memory.Plan, p):
+	case a.memory.Plan == nil || sameFleet(a.memory.Plan, p) && !addsToken(a.memory.Plan, p) && !a.misleadsOldNode(p):
 		a.Take(now, p, signed)
 	default:
 		next := offer{p, signed, p.Terms(), a.link.begun}
@@ -81,7 +81,7 @@ func (a *Agent) settleOffer(now time.Duration, e Exchange, c health.Confirmation
 	if o.plan == nil || e.number <= o.exchanges || now-e.asked >= a.silenceLimit() {
 		return
 	}
-	if a.offer = (offer{}); c.Epoch == o.plan.Epoch || c.Terms == o.terms {
+	if a.offer = (offer{}); c.Epoch == o.plan.Epoch || c.Terms == o.terms && !a.misleadsOldNode(o.plan) {
 		a.Take(now, o.plan, o.signed)
 	}
 }
