@@ -14,7 +14,7 @@ Two totals that are worked out apart can differ by single labels, which HQ must 
 | **The leader says what it has heard, and for how long it has listened** | Built. It commits nothing |
 
 A leader that has heard an agent's earlier boot has heard its last report, so its serial number settles whether the disk is old. The agent waits for HQ's first answer, which costs nothing, since totals go only there.
-A new leader cannot tell. Then a node must vouch for the record, by a number that it had before this start. Numbers now begin at 1, so a new disk's 0 vouches for nothing.
+A new leader [needs the log](#a-new-leader) for that. Numbers begin at 1, so a node's 0 on a new disk vouches for nothing.
 
 For the other agent, the answers form a chain. A gap in it, or a leader that came during one, means that the other may have told totals until then. Hours and days with parts from before that get no total until the other has been copied or revoked. Later ones do.
 
@@ -22,9 +22,22 @@ For the other agent, the answers form a chain. A gap in it, or a leader that cam
 
 If one agent is dead, and the other restarts or is cut off while the leader changes, the rests of the last three hours wait for the dead one. So do late labels of older hours. The plant's own watch has them all.
 
-## What stays open
+## A new leader
 
-An agent from an image still goes on if no other agent has the later totals, the leader is new, and every node is off, is put back too, or has shipped nothing since. Only the first option ends that, and it would slow every rollout's evidence to hide labels that name no part.
+At first a new leader left the answer to the nodes. An agent from an image then went on if its nodes were off, were put back too, or had shipped nothing since. In the plant, that looks exactly like a restart, so only HQ can tell.
+
+| Option | Outcome |
+|---|---|
+| Commit every agent's number every few seconds | Weighed. It misses an image from the leader's last seconds, and every plant copies each entry of the log |
+| Tell each number to all replicas | Weighed. It triples the reports, and a restart of HQ forgets them |
+| **Commit the number when the agent falls silent** | Built, in `hq/serials`. A working fleet commits nothing |
+
+After 7 s of silence the leader commits the agent's number as final. Before it takes a higher one, it commits that the number is final no longer. So a new leader has the exact number or none, and with none the record begins again. Nodes can still show that a disk is old, but no longer vouch for it alone, and the wait of 20 s for them is gone.
+
+An existing test of a whole fleet showed that a closed HQ must listen too: its plant was cut off at the instant that HQ opened, restarted, and never told a loss.
+A boot that has had no answer vouches for no later one. A record that begins again leaps ahead in its number, or a second image could pass for newer than it.
+
+The cost moved to the safe side. If an agent and HQ's leader die within 7 s of each other, or the agent restarts while HQ is down, its [record counts as lost](what-has-left-the-plant.md#a-lost-record). At level 0 nothing is committed, so any change of leader during a restart does that.
 
 ## A node's clock
 

@@ -33,7 +33,7 @@ type Confirmation struct {
 	OtherTold time.Duration `json:"other_told,omitempty"`
 	// Leading is for how long this leader has taken reports. It knows of no counts from before.
 	Leading time.Duration `json:"leading,omitempty"`
-	// EarlierTotals is the highest TotalsSerial of the agent's earlier boots, if this leader has heard one.
+	// EarlierTotals is the highest TotalsSerial of the agent's earlier boots, or nil if HQ cannot tell.
 	EarlierTotals *uint64 `json:"earlier_totals,omitempty"`
 	// Record is what HQ has on record of the plant's nodes. It is not in the plan, since it changes with no new epoch.
 	Record *Record `json:"record,omitempty"`

@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/serials"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/plan"
@@ -56,6 +57,7 @@ type tenure struct {
 	mu      sync.Mutex
 	tracker *tracker.Tracker
 	roll    *catchup.Roll
+	serials serials.Heard
 	// waiting says what a closed HQ waits for.
 	waiting string
 	// borrowers has those who wait for an agent's copy of the log.
@@ -91,7 +93,7 @@ func (s *server) leading() (*tenure, <-chan struct{}) {
 	case s.tenure == nil || s.tenure.ended != changed:
 		s.tenure = &tenure{
 			ended: changed, name: rand.Text()[:8], term: leadership.Term, began: clock.Now(), urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
-			tracker: newTracker(clock.Now()), news: make(chan struct{}), roll: catchup.NewRoll(), borrowers: map[catchup.Agent]chan rpc.Copy{},
+			tracker: newTracker(clock.Now()), news: make(chan struct{}), roll: catchup.NewRoll(), serials: serials.Heard{}, borrowers: map[catchup.Agent]chan rpc.Copy{},
 			listsShown: map[plan.ListID]bool{}, keysTold: map[fleet.PlantID]bool{}, lookTime: map[reflect.Type]time.Duration{},
 		}
 	}
@@ -111,6 +113,7 @@ func (s *server) lead(ctx context.Context) error {
 			helpers.Go(func() { s.saveQuality(spell, t) })
 			helpers.Go(func() { s.saveWitnesses(spell, t) })
 			helpers.Go(func() { s.saveLineAlarms(spell, t) })
+			helpers.Go(func() { s.saveSerials(spell, t) })
 		}
 		for t != nil && spell.Err() == nil {
 			s.step(spell, t)

@@ -186,6 +186,10 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	if still, _ := s.leading(); still != t {
 		return health.Confirmation{}, errNotLeader
 	}
+	earlierTotals, err := s.takeSerial(ctx, t, from, &in)
+	if err != nil {
+		return health.Confirmation{}, err
+	}
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -207,6 +211,7 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	t.keysTold[agent.Plant] = t.keysTold[agent.Plant] || in.KeysTold == state.Point().Run
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
 	answer.Nonce, answer.WantCopy = in.Nonce, wantCopy
+	answer.EarlierTotals = earlierTotals
 	answer.Gap = exchangeGap(state)
 	answer.Witnessed = s.hearWitness(t, arrival.Plant, in.Report.Agent.Witness)
 	if len(in.Report.Nodes)+len(in.Report.Groups)+len(in.Report.Tallies) > 0 {

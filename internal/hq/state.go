@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/serials"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -49,6 +50,8 @@ type entry struct {
 	Witness  *health.Witness `json:"witness,omitempty"`
 	// LineAlarms has all that stand now in the plants where they have changed.
 	LineAlarms rollout.LineAlarms `json:"line_alarms,omitempty"`
+	// Serials has the agents whose totals have stopped, or go on again.
+	Serials serials.Saved `json:"serials,omitempty"`
 	// Copy is a compressed snapshot that a closed HQ takes for its state.
 	Copy []byte `json:"copy,omitempty"`
 	// Rescue is a forced start. It is no change, and waits in the state until HQ opens.
@@ -92,6 +95,7 @@ type snapshot struct {
 	Starts   starts                        `json:"starts,omitempty"`
 	Opened   opening                       `json:"opened,omitzero"`
 	Entries  uint64                        `json:"entries,omitempty"`
+	Serials  serials.Saved                 `json:"serials,omitempty"`
 }
 
 // committed is what the log has made so far. It is never modified.
@@ -103,6 +107,7 @@ type committed struct {
 	// backedUp is when the last whole backup was taken.
 	backedUp time.Time
 	starts   starts
+	serials  serials.Saved
 	opened   opening
 	// entries counts those that were applied since every replica was upgraded.
 	entries uint64
@@ -195,6 +200,8 @@ func (c *committed) apply(data []byte) (committed, error) {
 		next.backedUp = e.BackedUp
 	case e.Witness != nil:
 		next.starts = c.starts.with(*e.Witness)
+	case e.Serials != nil:
+		next.serials = c.serials.With(e.Serials)
 	case e.LineAlarms != nil:
 		next.State = c.WithLineAlarms(e.LineAlarms)
 	case e.Quality != nil:
@@ -217,7 +224,8 @@ func (c *committed) apply(data []byte) (committed, error) {
 		}
 	}
 	if e.Opens != nil {
-		next.opened = *e.Opens
+		// The log may have lost its last entries, and a leader may have taken later totals.
+		next.opened, next.serials = *e.Opens, nil
 	}
 	if next.Upgraded() {
 		next.entries++
@@ -234,7 +242,7 @@ func (m *machine) Snapshot() func() ([]byte, error) {
 }
 
 func (c *committed) encode() ([]byte, error) {
-	return json.Marshal(snapshot{formatOf(c.State), c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp, c.starts, c.opened, c.entries})
+	return json.Marshal(snapshot{formatOf(c.State), c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp, c.starts, c.opened, c.entries, c.serials})
 }
 
 func decodeSnapshot(data []byte) (*committed, error) {
@@ -249,7 +257,7 @@ func decodeSnapshot(data []byte) (*committed, error) {
 	state, err := snap.State.Open()
 	return &committed{
 		State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, backedUp: snap.BackedUp, starts: snap.Starts,
-		opened: snap.Opened, entries: snap.Entries, signed: &signedPlans{},
+		opened: snap.Opened, entries: snap.Entries, serials: snap.Serials, signed: &signedPlans{},
 	}, err
 }
 

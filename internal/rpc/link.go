@@ -68,6 +68,8 @@ type Exchange struct {
 	Orders plan.Orders `json:"orders,omitempty"`
 	// WantTerms asks for the Terms of the plant's plan, since the agent has set a plan aside.
 	WantTerms bool `json:"want_terms,omitempty"`
+	// TotalsChecked says that an answer of HQ has settled whether this boot's record of totals came from an old disk.
+	TotalsChecked bool `json:"totals_checked,omitempty"`
 	// KeysTold is the run of HQ in which the agent has last reported its plant's keys.
 	KeysTold plan.RunID `json:"keys_told"`
 	// Revocations is that of a PlanRequest.

@@ -184,11 +184,12 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledgerStatus(), s.ledger.Witness()
 	reported := clock.Now()
 	s.reportAlarms(&e.Report.Agent)
+	totalsChecked := s.ledger.Told.Checked()
 	e.Report.Agent.Lifts, e.Report.Agent.TotalsSerial = s.ledger.Lifts(), s.ledger.Told.Serial()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
 	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, WantTerms: e.WantTerms, KeysTold: plan.RunID(s.spares.toldRun.Load())}
-	exchange.Revocations = s.Identity.ListIDs()
+	exchange.Revocations, exchange.TotalsChecked = s.Identity.ListIDs(), totalsChecked
 	if s.endingsWanted.Load() {
 		exchange.Endings = s.Identity.Endings()
 	}

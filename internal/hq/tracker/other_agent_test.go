@@ -22,22 +22,11 @@ func TestAnAgentHearsWhenTheOtherLastSentCounts(t *testing.T) {
 	}
 }
 
-func TestAnAgentHearsHowFarTheTotalsOfItsEarlierBootsHadCome(t *testing.T) {
+func TestAnAgentHearsForHowLongTheLeaderHasListened(t *testing.T) {
 	h := newShop(t)
 	h.publish("v1", "shaft")
 	h.makes("shaft", "v1")
-	exchange := func(boot, serial uint64) health.Confirmation {
-		a := Arrival{Plant: "p01", Agent: 3}
-		a.Report.Agent.Boot, a.Report.Agent.TotalsSerial = boot, serial
-		return h.tracker.Exchange(h.s, a, h.now+time.Minute)
-	}
-	exchange(1, 3)
-	if c := exchange(1, 7); c.EarlierTotals != nil || c.Leading < time.Minute {
-		t.Errorf("its first boot hears %v, from a leader of %v", c.EarlierTotals, c.Leading)
-	}
-	for _, serial := range []uint64{3, 9} {
-		if earlier := exchange(2, serial).EarlierTotals; earlier == nil || *earlier != 7 {
-			t.Errorf("its second boot hears %v", earlier)
-		}
+	if c := h.tracker.Exchange(h.s, Arrival{Plant: "p01", Agent: 3}, h.now+time.Minute); c.Leading < time.Minute {
+		t.Errorf("the leader has listened for %v", c.Leading)
 	}
 }

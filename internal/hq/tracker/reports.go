@@ -77,8 +77,7 @@ type agent struct {
 	taken  time.Duration
 	skew   time.Duration
 	// told dates its last report with tallies.
-	told    time.Duration
-	serials totalsSerials
+	told time.Duration
 	// wallAtZero is what its wall clock showed when the leader's now was zero. A step of the leader's wall clock leaves that true.
 	wallAtZero time.Time
 	boots      account.Boots
@@ -96,7 +95,6 @@ func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
 		p.agents = slices.Insert(p.agents, i, &agent{number: a.Agent, taken: never, told: never})
 	}
 	g := p.agents[i]
-	g.serials.take(a.Report.Agent.Boot, a.Report.Agent.TotalsSerial)
 	if len(a.Report.Tallies) > 0 {
 		g.told = max(g.told, taken)
 	}

@@ -10,6 +10,7 @@ package build
 //     A line's cameras may have views and ids_come_round.
 //     A node may have tags of its own.
 //     An agent passes on its nodes' levels, and the cause waiting_for_lift.
+//     HQ's log has how far a silent agent's totals had come.
 //
 // Add to the list whatever comes to need a level.
 const Level = 1

@@ -111,7 +111,7 @@ func (m *machine) processClient() (client *http.Client, exit func()) {
 
 // plant is p01, whose candidate is v2. It has a line for every eight nodes.
 type plant struct {
-	// earlierTotals is what HQ answers to an agent that starts. It is nil for a new leader.
+	// earlierTotals is what HQ answers to an agent that starts. It is nil for a new leader whose log lacks the number.
 	earlierTotals *uint64
 	testing.TB
 	plan          *plan.Plan
@@ -241,7 +241,7 @@ func (p *plant) copyDisk(m *machine, to string) {
 	}
 	turn <- struct{}{}
 	err := os.CopyFS(to, os.DirFS(m.dir))
-	for p.beside != nil && errors.Is(err, os.ErrNotExist) { // that work takes no turn, and has renamed or deleted a file
+	for (p.beside != nil || m.ledger == nil) && errors.Is(err, os.ErrNotExist) { // that work, or a node, takes no turn, and has renamed or deleted a file
 		err = errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(m.dir)))
 	}
 	<-turn

@@ -5,9 +5,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
-
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestANodeTellsAnAgentFromAnImageThatItsTotalsAreOld(t *testing.T) {
@@ -78,8 +75,9 @@ func TestHQTellsAnAgentFromAnImageThatItsTotalsAreOld(t *testing.T) {
 
 func TestAnAgentAndItsNodesFromImagesShowANewLeaderNoSingleLabel(t *testing.T) {
 	t.Parallel()
-	defects := defectsAfterAnImage(t, false)
-	knownissue.Expect(t, defects == 0, "ten labels had no defect, and now have %d", defects)
+	if defects := defectsAfterAnImage(t, false); defects != 0 {
+		t.Errorf("ten labels had no defect, and now have %d", defects)
+	}
 }
 
 func TestRestartedAgentsTellEarlierLabelsWhileTheNodesAreOff(t *testing.T) {
@@ -92,11 +90,8 @@ func TestRestartedAgentsTellEarlierLabelsWhileTheNodesAreOff(t *testing.T) {
 	p.nodes[0].stop()
 	a.stop()
 	b.stop()
+	p.earlierTotals = new(min(a.ledger.Told.Serial(), b.ledger.Told.Serial()))
 	p.start(a, b)
 	p.label(a, truth(0, 10))
-	for _, m := range p.agents {
-		p.await("the agent to load", func() bool { return !m.ledger.freshness.isReplaying() })
-		p.inTurn(m, func(l *Ledger) { l.loadedAt -= time.Minute })
-	}
 	p.awaitTold(a, 10)
 }

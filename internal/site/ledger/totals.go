@@ -153,7 +153,7 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 
 // checkRecord begins the record again if it may lack totals that have left, and returns what is known of it. It needs the turn.
 func (l *Ledger) checkRecord() told.Record {
-	t, record := l.totals.Load(), l.Told.Record(clock.Now()-l.loadedAt)
+	t, record := l.totals.Load(), l.Told.Record()
 	if serial := l.Told.Serial(); record == told.Old || serial > t.Serial {
 		t = new(*t)
 		t.Serial = serial

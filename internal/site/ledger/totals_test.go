@@ -61,6 +61,7 @@ func TestATotalThatHasLeftIsRepeatedByAgentsThatCountAgain(t *testing.T) {
 				p.awaitTold(m, 10)
 			}
 			a.stop()
+			p.earlierTotals = new(a.ledger.Told.Serial())
 			p.check(os.RemoveAll(filepath.Join(a.dir, c.lost)))
 			p.start(a)
 			if c.agents == 1 {
@@ -185,6 +186,7 @@ func TestLabelsOfPartsFromBeforeARestartLeave(t *testing.T) {
 	a := p.agents[0]
 	p.judge(0, 30, justNow)
 	p.told(a)
+	p.earlierTotals = new(a.ledger.Told.Serial())
 	p.crash(a)
 	p.start(a)
 	p.label(a, truth(0, 10))

@@ -16,8 +16,8 @@ import (
 const (
 	// slack is more than lies between two copies from the other agent, or between two answers of HQ.
 	slack = 6 * time.Second
-	// nodesTimeout outlasts a node's failed shipment and its pause. A node that has not shipped by then is off.
-	nodesTimeout = 20 * time.Second
+	// leap takes the number of a record that begins again past any that the lost one can have reached.
+	leap = 1 << 32
 	// never is before any reading of the clock.
 	never = time.Duration(math.MinInt64 / 2)
 )
@@ -43,8 +43,8 @@ type Receipts struct {
 	loaded, serial uint64
 	// nodes has those that have shipped. A node's later shipments only repeat what this start has told it.
 	nodes map[fleet.NodeID]bool
-	// hqAnswered says that HQ has had its say. hqVouches and nodeVouches say that they know of the record, and of no later one.
-	hqAnswered, hqVouches, nodeVouches bool
+	// hqAnswered says that HQ has had its say. nodeVouches says that a node knows of the record, and of no later one.
+	hqAnswered, nodeVouches bool
 	// hqKnowsSerial is false if the earlier starts were of release 5, which tells HQ no number.
 	hqKnowsSerial   bool
 	old, begunAgain bool
@@ -63,6 +63,13 @@ func (r *Receipts) Serial() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.serial
+}
+
+// Checked reports whether HQ has had its say on the record. Call it before Serial, which that may raise.
+func (r *Receipts) Checked() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.hqAnswered
 }
 
 // Reached takes the record's number, before its totals can be read.
@@ -91,11 +98,14 @@ func (r *Receipts) HQAnswered(c *health.Confirmation, sent time.Duration) {
 	if c.Epoch == 0 { // HQ has not taken the report
 		return
 	}
-	r.hqAnswered = true
 	if earlier := c.EarlierTotals; earlier != nil {
-		r.hqVouches, r.hqKnowsSerial, r.serial = true, *earlier != 0, max(r.serial, *earlier)
+		r.hqKnowsSerial, r.serial = *earlier != 0, max(r.serial, *earlier)
 		r.old = r.old || *earlier > r.loaded && !r.begunAgain
+	} else if !r.hqAnswered && r.loaded != 0 {
+		// The nodes cannot vouch in HQ's place, since they may have been put back too.
+		r.old, r.serial = r.old || !r.begunAgain, r.serial+leap
 	}
+	r.hqAnswered = true
 	if told := sent - c.OtherTold; c.OtherTold != 0 && told > r.copied+slack {
 		r.unknownUntil = max(r.unknownUntil, told+slack)
 	}
@@ -120,20 +130,17 @@ func (r *Receipts) OtherKnownFor(now time.Duration) (_ time.Duration, ok bool) {
 	return now - r.unknownUntil, now <= max(r.answered, r.copied)+slack
 }
 
-// Record takes for how long the agent has been ready for shipments. A leader that has heard its last start knows best.
-// Otherwise the nodes must vouch for it, unless all are off.
-func (r *Receipts) Record(ready time.Duration) Record {
+// Record returns what the receipts say so far.
+func (r *Receipts) Record() Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	vouched := r.begunAgain || r.hqVouches || r.hqAnswered && r.nodeVouches
-	waited := r.hqAnswered && ready >= nodesTimeout
 	switch {
-	case r.old || !vouched && waited && len(r.nodes) > 0:
+	case r.old:
 		r.old, r.begunAgain = false, true
 		return Old
 	case r.hqKnowsSerial && r.nodeVouches:
 		return Confirmed
-	case vouched || waited:
+	case r.begunAgain || r.hqAnswered:
 		return Whole
 	}
 	return Unsure

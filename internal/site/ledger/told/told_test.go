@@ -26,10 +26,10 @@ func TestARecordIsWholeOnlyByAReceipt(t *testing.T) {
 		"a node that knows more than HQ":    {heard(loaded), []uint64{loaded + 1}, Old, Confirmed},
 		"an image, beside an idle node":     {heard(loaded + 1), []uint64{loaded}, Old, Confirmed},
 		"no answer of HQ":                   {&health.Confirmation{Closed: true}, []uint64{loaded}, Unsure, Unsure},
-		"a new leader, and a node":          {newLeader, []uint64{loaded - 1}, Whole, Whole},
+		"a new leader, and a node":          {newLeader, []uint64{loaded - 1}, Old, Whole},
 		"a node that knows of later totals": {newLeader, []uint64{loaded + 1}, Old, Whole},
-		"a node on a new disk":              {newLeader, []uint64{0, loaded}, Unsure, Old},
-		"nodes that are off":                {newLeader, nil, Unsure, Whole},
+		"a node on a new disk":              {newLeader, []uint64{0, loaded}, Old, Whole},
+		"nodes that are off":                {newLeader, nil, Old, Whole},
 	} {
 		r := New(loaded)
 		r.Reached(loaded + 3) // by totals of later parts
@@ -37,9 +37,9 @@ func TestARecordIsWholeOnlyByAReceipt(t *testing.T) {
 			r.NodeShipped("p01/l01/n1", serial)
 		}
 		r.HQAnswered(c.hq, s)
-		first := r.Record(s)
+		first := r.Record()
 		r.HQAnswered(c.hq, time.Minute)
-		if last := r.Record(time.Minute); first != c.first || last != c.last {
+		if last := r.Record(); first != c.first || last != c.last {
 			t.Errorf("%s: the record is %d, and a minute later %d", name, first, last)
 		}
 	}
