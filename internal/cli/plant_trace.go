@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,8 +22,8 @@ import (
 
 func (a *app) plantTraceCommand() *cobra.Command {
 	var q part.Query
-	var from, to string
-	var scores bool
+	var from, to, variant, node string
+	var scores, variants bool
 	cmd := &cobra.Command{
 		Use:   "trace VERSION",
 		Short: "List the parts that a version passed in this plant",
@@ -31,17 +32,30 @@ second opinion. If records may be missing, it names the gaps on standard error a
 		Example: "  kestrel plant trace v2 --suspect > reinspect.csv\n  kestrel plant trace v2 --from \"2026-03-02 06:00\" --to \"2026-03-02 14:00\"",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var faults [2]error
+			var faults [3]error
+			if q.Variant = plan.VariantName(variant); cmd.Flags().Changed("variant") {
+				faults[2] = fleet.CheckName(variant)
+			}
 			q.Version, faults[0] = plan.ParseVersion(args[0])
 			q.From, q.To, faults[1] = part.ParseRange("--from", from, "--to", to)
 			if err := errors.Join(faults[:]...); err != nil {
 				return badInput(err)
 			}
-			return a.trace(cmd.Context(), q, scores)
+			newTable := part.NewTraceCSV
+			switch {
+			case variants:
+				newTable = part.NewFullTraceCSV
+			case scores:
+				newTable = part.NewScoredTraceCSV
+			}
+			return a.trace(cmd.Context(), q, node, newTable)
 		},
 	}
 	cmd.Flags().BoolVar(&q.Suspect, "suspect", false, "leave out parts that the other version passed too, unless that one is withdrawn")
 	cmd.Flags().BoolVar(&scores, "scores", false, "add a column with each verdict's score, which JSON always has")
+	cmd.Flags().BoolVar(&variants, "variants", false, "add columns with each verdict's score, variant and runner, which JSON always has")
+	cmd.Flags().StringVar(&variant, "variant", "", "only the parts that this variant of the version passed")
+	cmd.Flags().StringVar(&node, "node", "", "only the parts that this node passed, such as l01/n2")
 	cmd.Flags().StringVar(&q.Part, "part", "", "only the part with this id")
 	cmd.Flags().StringVar(&from, "from", "", "only parts judged at or after this time, such as \"2026-03-02 06:00\" (local) or 2026-03-02T05:00:00Z")
 	cmd.Flags().StringVar(&to, "to", "", "only parts judged up to the end of this day, minute or second")
@@ -80,10 +94,16 @@ func (a *app) releaseRecords(ctx context.Context, version plan.Version) error {
 	return a.showLine(release, "The passes of %s now expire like any other records.", version)
 }
 
-func (a *app) trace(ctx context.Context, q part.Query, scores bool) error {
+func (a *app) trace(ctx context.Context, q part.Query, node string, newTable func(io.Writer) *part.TraceCSV) error {
 	client, err := a.plant()
 	if err != nil {
 		return err
+	}
+	if node != "" {
+		if node, err = client.qualify(ctx, node, "PLANT/LINE/NODE"); err != nil {
+			return err
+		}
+		q.Node = fleet.NodeID(node)
 	}
 	trace, err := client.trace(ctx, q)
 	if err != nil {
@@ -94,20 +114,37 @@ func (a *app) trace(ctx context.Context, q part.Query, scores bool) error {
 	if a.wantsJSON() {
 		err = writeTraceJSON(out, trace)
 	} else {
-		newTable := part.NewTraceCSV
-		if scores {
-			newTable = part.NewScoredTraceCSV
-		}
 		err = newTable(out).WriteTrace(ctx, trace)
 	}
 	if err := out.Flush(); err != nil {
 		return err
 	}
 	a.noteTraceGaps(trace)
+	if unknown := checkJudges(q, trace.Judges); err == nil && unknown != nil {
+		return badInput(unknown)
+	}
 	if err == nil && len(trace.Gaps) > 0 {
 		err = fmt.Errorf("the trace may lack parts that %s passed in these gaps", q.Version)
 	}
 	return outcomeUnknown(err)
+}
+
+// checkJudges keeps a mistyped variant or node from passing for one that has passed no part.
+func checkJudges(q part.Query, judges map[part.Judge]bool) error {
+	var variants, nodes []string
+	for by := range judges {
+		variants, nodes = append(variants, cmp.Or(string(by.Variant), "none")), append(nodes, string(by.Node))
+	}
+	for _, c := range []struct {
+		kind, asked string
+		found       []string
+	}{{"variant", string(q.Variant), variants}, {"node", string(q.Node), nodes}} {
+		if c.asked != "" && len(c.found) > 0 && !slices.Contains(c.found, c.asked) {
+			return fmt.Errorf("none of these passes of %s is by the %s %s: they have the %[2]ss %[4]s",
+				q.Version, c.kind, c.asked, prose.Some(slices.Compact(slices.Sorted(slices.Values(c.found)))))
+		}
+	}
+	return nil
 }
 
 func (a *app) noteTraceGaps(trace *part.Trace) {
@@ -148,13 +185,15 @@ func (c *plantClient) open(ctx context.Context, agent, method, path string, body
 // writeTraceJSON streams {"parts": [...], "vouched": [...], "gaps": [...]}. A trace that is cut short leaves it unfinished.
 func writeTraceJSON(out io.Writer, trace *part.Trace) error {
 	type row struct {
-		Part   string          `json:"part"`
-		Time   time.Time       `json:"time"`
-		Line   fleet.LineID    `json:"line"`
-		Node   fleet.NodeID    `json:"node"`
-		Model  fleet.ModelName `json:"model,omitempty"`
-		Second string          `json:"second_opinion"`
-		Score  json.Number     `json:"score,omitempty"`
+		Part    string           `json:"part"`
+		Time    time.Time        `json:"time"`
+		Line    fleet.LineID     `json:"line"`
+		Node    fleet.NodeID     `json:"node"`
+		Model   fleet.ModelName  `json:"model,omitempty"`
+		Second  string           `json:"second_opinion"`
+		Score   json.Number      `json:"score,omitempty"`
+		Variant plan.VariantName `json:"variant,omitempty"`
+		Runner  string           `json:"runner,omitempty"`
 	}
 	write := func(before string, v any) error {
 		text, err := json.Marshal(v)
@@ -167,7 +206,7 @@ func writeTraceJSON(out io.Writer, trace *part.Trace) error {
 	separator := "\n"
 	err := trace.Each(func(node fleet.NodeID, r *part.Record) error {
 		defer func() { separator = ",\n" }()
-		return write(separator, row{r.ID, r.Time.UTC(), node.Line(), node, r.Model, r.SecondOpinion(), json.Number(r.ScoreText())})
+		return write(separator, row{r.ID, r.Time.UTC(), node.Line(), node, r.Model, r.SecondOpinion(), json.Number(r.ScoreText()), r.Variant, r.Runner})
 	})
 	if err == nil {
 		err = cmp.Or(write("\n],\"vouched\":", trace.Vouched), write(",\n\"gaps\":", append([]part.Gap{}, trace.Gaps...)))

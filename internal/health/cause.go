@@ -31,6 +31,7 @@ const (
 	NoTakenVersion     Cause = "no_taken_version"
 	Held               Cause = "held"
 	NoFreeSlot         Cause = "no_free_slot"
+	NoVariant          Cause = "no_variant"
 	// ScoringReferences and WorseOnReferences are a node's causes, and the four after them say why a line's scoring stands still.
 	ScoringReferences Cause = "scoring_references"
 	WorseOnReferences Cause = "worse_on_references"
@@ -72,6 +73,7 @@ var words = map[Cause]string{
 	NoTakenVersion:     "marks every verdict, because its line has no version left that it has taken",
 	Held:               "marks every verdict, because its version is held and its line has no earlier one",
 	NoFreeSlot:         "has no slot for the model, since names in use fill them all",
+	NoVariant:          "has tags that fit none of the version's variants",
 	ScoringReferences:  "waits until the line's reference images clear the model",
 	WorseOnReferences:  "keeps its version, because the line's reference images prove the newer one worse, or leave it in doubt",
 	ReferencesCopying:  "cannot score its reference images until its site agent has copied the other agent's: start that one, on an empty disk if its own is lost, or revoke it",

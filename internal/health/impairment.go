@@ -14,6 +14,7 @@ const (
 	LateVerdicts      Impairment = "late_verdicts"
 	StandIn           Impairment = "stand_in"
 	UnconfirmedPlan   Impairment = "unconfirmed_plan"
+	UnpassedVariant   Impairment = "unpassed_variant"
 	UnknownNames      Impairment = "unknown_names"
 )
 
@@ -25,6 +26,7 @@ var impairmentWords = map[Impairment]string{
 	LateVerdicts:      "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
 	StandIn:           "all verdicts are marked reinspect, because another version stands in: the node's release fails on the line's parts or is too slow for them, or neither it nor its baseline runs there",
 	UnconfirmedPlan:   "all verdicts are marked reinspect, because too few machines have answered since the node's start to rule out a missed rollback: bring back the link or both agents, or see kestrel plant start-node",
+	UnpassedVariant:   "all verdicts are marked reinspect, because the node's variant has passed no gate: label the parts that either version rejects until it has, or ship a new version",
 	UnknownNames:      "many parts get no verdict, because they name a model that the line does not list: correct the station, or the fleet file",
 }
 

@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,15 +36,25 @@ const (
 )
 
 // sampleScores has those of the versions that a node has loaded.
-type sampleScores map[plan.Version]runtime.SampleScores
+type sampleScores map[scored]runtime.SampleScores
+
+// scored is a version, or VERSION/VARIANT. Variants may well differ in their scores, so line mates compare only within one.
+type scored string
+
+func (s *slot) scored() scored { return scored(path.Join(string(s.version), string(s.variant))) }
+
+func (s scored) version() plan.Version {
+	version, _, _ := strings.Cut(string(s), "/")
+	return plan.Version(version)
+}
 
 func (n *node) sampleScores() sampleScores {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	all := sampleScores{}
-	for version, s := range n.slots {
+	for _, s := range n.slots {
 		if scores, fixed := s.model.SampleScores(); fixed {
-			all[version] = scores
+			all[s.scored()] = scores
 		}
 	}
 	return all
@@ -61,7 +73,7 @@ type votes struct{ agree, differ int }
 // outvoted is true in a tie too, since nothing then shows which side is right.
 func (v votes) outvoted() bool { return v.differ > v.agree }
 
-func (m lineMateScores) votesOn(version plan.Version, own runtime.SampleScores) (v votes) {
+func (m lineMateScores) votesOn(version scored, own runtime.SampleScores) (v votes) {
 	for _, scores := range m {
 		switch theirs, loaded := scores[version]; {
 		case !loaded:
@@ -113,7 +125,7 @@ func (n *node) hearScores(id fleet.NodeID, theirs sampleScores) {
 	defer n.mu.Unlock()
 	known := sampleScores{}
 	for version, scores := range n.lineMateScores[id] {
-		if _, listed := n.rules.Plan().Models[version]; listed {
+		if _, listed := n.rules.Plan().Models[version.version()]; listed {
 			known[version] = scores
 		}
 	}
@@ -153,7 +165,7 @@ func (n *node) countVotes() {
 	for version, s := range n.slots {
 		own, _ := s.model.SampleScores()
 		was := s.votes
-		s.votes = n.lineMateScores.votesOn(version, own)
+		s.votes = n.lineMateScores.votesOn(s.scored(), own)
 		if s.votes.differ > was.differ {
 			slog.Error("line mates give the same inputs other scores", "version", version, "here", own, "there", fmt.Sprint(n.lineMateScores), "marks", s.votes.outvoted())
 		}

@@ -84,6 +84,9 @@ func (n *node) addImpairments(now time.Duration, report *health.Node) {
 		if s != nil && (s.objected || s.misread) {
 			track.Impairments = append(track.Impairments, health.DoubtfulModel)
 		}
+		if n.orders.Duties[track.Model].Unpassed {
+			track.Impairments = append(track.Impairments, health.UnpassedVariant)
+		}
 		if n.hasMovedScores(track.Model) {
 			track.Impairments = append(track.Impairments, health.ScoresMoved)
 		}

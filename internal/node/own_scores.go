@@ -255,8 +255,10 @@ func (n *node) lists() map[plan.Digest]bool {
 	p := n.rules.Plan()
 	n.mu.Unlock()
 	listed := map[plan.Digest]bool{}
-	for _, model := range p.Models {
-		listed[model.Digest] = true
+	for v := range p.Models {
+		for _, model := range p.Stored(v) {
+			listed[model.Digest] = true
+		}
 	}
 	return listed
 }

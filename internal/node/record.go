@@ -13,6 +13,14 @@ import (
 func (j *job) fullRecord() (part.Record, bool) {
 	r, kept := j.outcome()
 	r.Model = j.model
+	for _, o := range j.opinions {
+		switch o.slot.version {
+		case r.Version:
+			r.Variant, r.Runner = o.slot.variant, o.slot.runner
+		case r.Other:
+			r.OtherVariant = o.slot.variant
+		}
+	}
 	r.Untrusted = r.Untrusted || slices.ContainsFunc(j.opinions, func(o *opinion) bool { return o.slot.moved })
 	return r, kept
 }

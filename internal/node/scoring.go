@@ -171,6 +171,9 @@ type fetched struct {
 func (n *node) work(ctx context.Context, agent string, task reference.Task) reference.Offer {
 	n.mu.Lock()
 	model := n.rules.Model(task.Version)
+	if s := n.slots[task.Version]; s != nil {
+		model.Digest = s.files
+	}
 	n.mu.Unlock()
 	done := reference.Offer{Model: model.Name, Scored: model.Digest, Answers: map[reference.Key]reference.Answer{}}
 	ctx, cancel := context.WithCancel(ctx)

@@ -26,8 +26,12 @@ const (
 
 // slot is a version in memory.
 type slot struct {
-	name            fleet.ModelName
-	version         plan.Version
+	name    fleet.ModelName
+	version plan.Version
+	// files is the digest of what was loaded, and runner the name of the runner among that, if any.
+	files           plan.Digest
+	variant         plan.VariantName
+	runner          string
 	model           runtime.Model
 	inputs, outputs []oip.Tensor
 	// objected says that the load has found a reason not to trust the verdicts.
@@ -98,6 +102,10 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		if n.rules.Loaded(now, load.ID, outcome) {
 			s.inputs, s.outputs = model.Tensors()
 			s.objected = model.Objection() != nil
+			s.files, s.variant, s.runner = load.Model.Digest, load.Variant, n.runnerOf(load.Item)
+			if otherVariant := n.slots[load.Version]; otherVariant != nil {
+				n.release(otherVariant)
+			}
 			n.slots[load.Version] = s
 			n.countVotes()
 			n.loaded.Set(load.ID)
@@ -106,6 +114,12 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 			n.release(s)
 		}
 	})
+}
+
+// runnerOf returns the name of the runner that the files bring, or "". It needs n.mu.
+func (n *node) runnerOf(item plan.Item) string {
+	variant, _ := n.rules.Plan().VariantOf(item.Version, n.id)
+	return variant.Runner
 }
 
 // loadAndVerify checks the files after the runner has read them, since a check before would not show what it read.

@@ -20,7 +20,7 @@ type Variant struct {
 	Weights Digest `json:"weights,omitzero"`
 	// Runner is the name under which its runner was allowed, or empty for the host's.
 	Runner string `json:"runner,omitempty"`
-	// Passed says that it has passed a gate.
+	// Passed says that it has passed a gate, or that a person has let it through. Its nodes otherwise mark every verdict.
 	Passed bool `json:"passed,omitempty"`
 }
 
@@ -41,7 +41,11 @@ func (p *Plan) VariantOf(v Version, node fleet.NodeID) (Variant, bool) {
 	variants := p.Variants[v]
 	if len(variants) == 0 {
 		model, listed := p.Models[v]
-		return Variant{Model: model}, listed
+		only := Variant{Model: model}
+		if runners := p.Runners[v]; len(runners) > 0 {
+			only.Runner = runners[0].Name
+		}
+		return only, listed
 	}
 	var tags fleet.Tags
 	if line := p.Line(node.Line()); line != nil {

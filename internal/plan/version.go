@@ -60,4 +60,6 @@ func (m Model) Bytes() Model {
 type Item struct {
 	Version Version
 	Model   Model
+	// Variant is set if Model is only that variant's part of the version's files.
+	Variant VariantName
 }

@@ -136,9 +136,10 @@ func (s *site) scoringDue(node poll.Statement, t scoring.Trial) poll.Scoring {
 	if t.Candidate.Version == "" {
 		due.Blocked, due.Decided = "", false // it may be the line's head by now
 	}
-	due.Unscored = slices.DeleteFunc(slices.Clone(due.Unscored), func(v plan.Version) bool {
+	own := t.On(node.Report.ID)
+	due.Unscored = slices.DeleteFunc(slices.Clone(known.found.UnscoredBy(own)), func(v plan.Version) bool {
 		// If a line mate can score a held version, a node with one slot need not leave service for that.
-		return due.OnDisk(v) && t.Loaded[v] && !slices.Contains(node.Loaded, v)
+		return due.OnDisk(v) && own.Loaded[v] && !slices.Contains(node.Loaded, v)
 	})
 	return due
 }

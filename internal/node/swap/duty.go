@@ -16,6 +16,8 @@ type Duty struct {
 	// Reinspect marks every verdict, because the node is about to fall back from Version, serves it for want of
 	// a better one, or cannot tell whether it has been rolled back.
 	Reinspect bool
+	// Unpassed says that Reinspect is set because the node's variant of Version has passed no gate.
+	Unpassed bool
 	// Fallback is an older taken release that is loaded too. It may judge a frame that Version cannot read.
 	Fallback plan.Version
 	// Second gives the second opinion, if there is one.
@@ -41,7 +43,8 @@ func (t *Track) duty() Duty {
 	}
 	c, served := t.lineage(), t.served()
 	d := Duty{Version: t.serving, Epoch: t.stamped.Epoch, Deadline: t.obeyed.Plan.Settings.VerdictDeadline}
-	d.Reinspect = !t.fit() || t.onLastResort() || c.farBehind(served) || t.standsInOnParts() || !t.start.caughtUp ||
+	d.Unpassed = t.servesUnpassed()
+	d.Reinspect = d.Unpassed || !t.fit() || t.onLastResort() || c.farBehind(served) || t.standsInOnParts() || !t.start.caughtUp ||
 		t.notice != nil && (t.notice.suspect || !t.onSound() || t.newestFence().Held(served))
 	d.Fallback = first(c.older(served), among(t.loaded())).Version
 	offer, takesPart := t.candidate()

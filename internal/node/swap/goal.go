@@ -54,6 +54,8 @@ func (t *Track) goal(held func(plan.Digest) bool) goal {
 		return goal{why: stranded}
 	case !t.fit() && !t.leftFor(next.Version):
 		return t.wayBack(held)
+	case next.Version == "" && t.refitting(t.serving):
+		return goal{Item: t.item(t.serving), why: preload}
 	case next.Version == "":
 		return t.preloadFor(self)
 	}
@@ -135,7 +137,7 @@ func (t *Track) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 		return health.WaitingForTurn
 	}
 	obstacle := t.obstacle(g, held)
-	due := g.Version != "" && obstacle == "" && !t.isLoaded(g.Version)
+	due := g.Version != "" && obstacle == "" && (!t.isLoaded(g.Version) || t.refitting(g.Version))
 	if due && t.loaderTaken {
 		due, obstacle = false, health.Loading
 	}
@@ -257,8 +259,12 @@ func (t *Track) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
 		return stalled
 	case g.why == forward && !g.shadow && t.isLoaded(g.Version) && t.blockedByReferences(g.Version):
 		return health.ScoringReferences
-	case g.Version == "" || t.isLoaded(g.Version):
+	case g.Version == "" || t.isLoaded(g.Version) && !t.refitting(g.Version):
 		return ""
+	case t.unfit(g.Version):
+		return health.NoVariant
+	case t.refitting(g.Version) && t.before(t.refitFrom):
+		return health.LoadFailed
 	case !held(g.Model.Digest):
 		return health.Downloading
 	case t.isLoading(g.Version) && g.why != forward:

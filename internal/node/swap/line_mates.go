@@ -88,7 +88,7 @@ func (t *Track) oneSlot() bool { return t.cramped || t.budget() == 1 }
 func (t *Track) firstBeside(g goal) bool {
 	oneSlot := func(mate fleet.Node) bool { return mate.OneSlot }
 	proof := func(mate fleet.Node) bool {
-		return !mate.OneSlot && slices.Contains(t.lastSaidBy(mate.ID).Works, g.Version)
+		return !mate.OneSlot && t.worksOn(mate.ID, g.Version)
 	}
 	return g.why == forward && t.serving != "" && !t.oneSlot() && !slices.Contains(t.versions.passed(), g.Version) &&
 		slices.ContainsFunc(t.line.Nodes, oneSlot) && !slices.ContainsFunc(t.line.Nodes, proof)
@@ -137,7 +137,7 @@ func (t *Track) AsLineMate() poll.LineMate {
 		Leaving:  t.hasTurn() || t.turn.out || t.quit.granted || t.serves() && t.anyTrack((*Track).hasTurn),
 		Quitting: t.ending().asked, Untried: t.serving != "" && t.serving != t.history.Judge && len(t.slots) == 1,
 		FallingBack: t.rolledBack() && !t.turn.request.forGood(), LoadTime: t.versions.loadTimes[t.serving],
-		Works: t.versions.passed(), Failed: t.versions.failures(), Unjudging: t.unjudging(),
+		Works: t.passed(), Failed: t.versions.failures(), Unjudging: t.unjudging(),
 	}
 	m.Returned = m.Serving && t.now < t.returned+handover
 	m.Rejoining = m.Serving && t.now < max(t.returned+rejoinsIn, t.rejoined)
@@ -156,12 +156,10 @@ func (t *Track) AsLineMate() poll.LineMate {
 	return m
 }
 
-// proven reports whether the version has loaded on some node of the line.
+// proven reports whether the version, as this node's variant, has loaded on some node of the line.
 func (t *Track) proven(v plan.Version) bool {
 	relayed := slices.ContainsFunc(t.agents, func(a agent) bool { return slices.Contains(a.line.Works, v) })
-	return relayed || slices.Contains(t.versions.passed(), v) || slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool {
-		return slices.Contains(t.lastSaidBy(mate.ID).Works, v)
-	})
+	return relayed || slices.Contains(t.passed(), v) || slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool { return t.worksOn(mate.ID, v) })
 }
 
 // failedOnLineMate reports whether the line has given up on a version that none of its nodes has loaded: it has killed a line mate,

@@ -51,10 +51,15 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 		if !t.serves() {
 			t.firstLoaded = now
 		}
-		t.slots = append(t.slots, item)
+		t.slots = append(slices.DeleteFunc(t.slots, func(old plan.Item) bool { return old.Version == item.Version }), item)
 		t.turn.since = now
 		t.versions.loaded(item.Version, now-began)
 	case Failed:
+		if t.refitting(item.Version) {
+			// A slip in a line's tags must not take the variant that works from all of its nodes.
+			t.refitFrom = now + refitRest
+			break
+		}
 		delete(t.versions.loadTimes, item.Version)
 		t.fail(now, item.Version)
 	case Damaged:
@@ -106,8 +111,10 @@ func (t *Track) unload(which func(plan.Item) bool) {
 // dropImpostors unloads any version whose bytes are not those that the signed plan names. An HQ that has lost its history may give a name anew.
 func (t *Track) dropImpostors() {
 	t.unload(func(s plan.Item) bool {
-		model, listed := t.obeyed.Plan.Models[s.Version]
-		return listed && model.Digest != s.Model.Digest
+		p := t.obeyed.Plan
+		model, listed := p.Models[s.Version]
+		isVariant := slices.ContainsFunc(p.Variants[s.Version], func(v plan.Variant) bool { return v.Model.Digest == s.Model.Digest })
+		return listed && model.Digest != s.Model.Digest && !isVariant
 	})
 }
 

@@ -155,7 +155,7 @@ func (n *Node) parkedItems(held func(plan.Digest) bool) []plan.Item {
 	for _, h := range histories {
 		c := choice{track: n.memory.Track(fleet.TrackID{Line: n.line.ID, Model: h.Model}), own: h.Own, served: h.Served, returned: h.Returned, works: h.Works}.settled()
 		for _, r := range c.track.Releases() {
-			if held(n.Model(r.Version).Digest) {
+			if held(n.itemIn(n.memory.Plan, r.Version).Model.Digest) {
 				c.onDisk = append(c.onDisk, r.Version)
 			}
 		}
@@ -165,8 +165,8 @@ func (n *Node) parkedItems(held func(plan.Digest) bool) []plan.Item {
 	}
 	var items []plan.Item
 	for _, r := range slices.Concat(firsts, fallbacks) {
-		if r.Version != "" {
-			items = append(items, plan.Item{Version: r.Version, Model: n.Model(r.Version)})
+		if item := n.itemIn(n.memory.Plan, r.Version); item.Model != (plan.Model{}) {
+			items = append(items, item)
 		}
 	}
 	return items

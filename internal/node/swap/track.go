@@ -76,6 +76,8 @@ type Track struct {
 	stocked   []plan.Version
 	parts     parts
 	respite   respite
+	// refitFrom is when the serving version's new variant may be tried again.
+	refitFrom time.Duration
 	// overdue is a version whose first load on the line has taken so long that it may hang.
 	overdue plan.Version
 }
@@ -164,6 +166,7 @@ func (t *Track) settle(held func(plan.Digest) bool) {
 	if t.start.first == 0 && t.serving != "" {
 		t.start.first = t.stamped.Epoch
 	}
+	t.unloadOutdated(held)
 	t.takeStock(held)
 	t.noteRecent()
 }
@@ -215,5 +218,5 @@ func (t *Track) item(v plan.Version) plan.Item {
 	if v == "" {
 		return plan.Item{}
 	}
-	return plan.Item{Version: v, Model: t.obeyed.Plan.Models[v]}
+	return t.itemIn(t.obeyed.Plan, v)
 }

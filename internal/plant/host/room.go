@@ -3,6 +3,8 @@ package host
 import (
 	"math"
 
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
 )
@@ -16,7 +18,7 @@ func (m *Machine) Room(p *plan.Plan) int64 {
 	}
 	coming := m.coming.Load()
 	if coming == nil || coming.plan != p {
-		coming = comingIn(p)
+		coming = comingIn(p, m.scope())
 		m.coming.Store(coming)
 	}
 	for model := range coming.models {
@@ -33,14 +35,28 @@ type comingModels struct {
 	models map[plan.Model]bool
 }
 
-func comingIn(p *plan.Plan) *comingModels {
-	models := map[plan.Model]bool{}
+// scope covers the nodes whose variants the machine stores.
+func (m *Machine) scope() fleet.Scope {
+	if m.Identity != nil && m.Identity.Name.Role == pki.Node {
+		return fleet.Scope(m.Identity.Name.ID)
+	}
+	return fleet.Everything
+}
+
+func comingIn(p *plan.Plan, scope fleet.Scope) *comingModels {
+	versions := map[plan.Version]bool{}
 	for _, line := range p.Lines {
 		for _, track := range line.AllTracks() {
-			models[p.Models[track.Prefetch]] = true
+			versions[track.Prefetch] = true
 			if track.Candidate != nil {
-				models[p.Models[track.Candidate.Version]] = true
+				versions[track.Candidate.Version] = true
 			}
+		}
+	}
+	models := map[plan.Model]bool{}
+	for v := range versions {
+		for _, model := range p.StoredFor(v, scope) {
+			models[model] = true
 		}
 	}
 	return &comingModels{p, models}

@@ -130,7 +130,8 @@ func EncodeBlock(h Header, records []Record) []byte {
 		last, id, at = c, next, r.Time.UnixMilli()
 	}
 	named := slices.ContainsFunc(records, func(r Record) bool { return r.Model != "" })
-	bounded := h.Floor != 0 || h.Ceiling != 0
+	variants := hasVariants(records)
+	bounded := h.Floor != 0 || h.Ceiling != 0 || variants
 	if h.Cleared != 0 || named || bounded {
 		buf = appendNumbers(buf, uint64(h.Cleared))
 	}
@@ -139,6 +140,9 @@ func EncodeBlock(h Header, records []Record) []byte {
 	}
 	if bounded {
 		buf = appendNumbers(buf, uint64(h.Floor), uint64(h.Ceiling))
+	}
+	if variants {
+		buf = appendVariants(buf, records)
 	}
 	return buf
 }
@@ -317,6 +321,9 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 	}
 	if len(r.rest()) > 0 {
 		h.Floor, h.Ceiling = plan.Epoch(r.number()), plan.Epoch(r.number())
+	}
+	if len(r.rest()) > 0 {
+		r.variants(d.records)
 	}
 	if r.err != nil {
 		return h, nil, r.err

@@ -46,10 +46,12 @@ type Verdict struct {
 	// Model is left out for the default name.
 	Model fleet.ModelName `json:"model,omitempty"`
 	// Version is empty, and Verdict "none", for a part that no version could judge.
-	Version   plan.Version `json:"version"`
-	Verdict   string       `json:"verdict"`
-	Score     string       `json:"score,omitempty"`
-	Reinspect bool         `json:"reinspect,omitempty"`
+	Version   plan.Version     `json:"version"`
+	Variant   plan.VariantName `json:"variant,omitempty"`
+	Runner    string           `json:"runner,omitempty"`
+	Verdict   string           `json:"verdict"`
+	Score     string           `json:"score,omitempty"`
+	Reinspect bool             `json:"reinspect,omitempty"`
 	// Second is the opinion of the version Other, if it gave one.
 	Other  plan.Version `json:"other,omitempty"`
 	Second string       `json:"second_opinion,omitempty"`
@@ -58,6 +60,7 @@ type Verdict struct {
 // Verdict returns the record of a part that the node has judged.
 func (r *Record) Verdict(node fleet.NodeID) Verdict {
 	v := Verdict{Part: r.ID, Time: r.Time.UTC(), Node: node, Model: r.Model, Version: r.Version, Verdict: "pass", Score: r.ScoreText(), Reinspect: r.Reinspect}
+	v.Variant, v.Runner = r.Variant, r.Runner
 	switch {
 	case r.Version == "":
 		v.Verdict = "none"

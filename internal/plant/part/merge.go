@@ -30,11 +30,32 @@ type Trace struct {
 	// that there are earlier ones.
 	Others     []Other
 	MoreOthers bool
+	// Judges has the nodes and variants of all selected records, if the query narrows the trace to one.
+	Judges map[Judge]bool
 
 	query  Query
 	agents []*traceReader
 	cancel context.CancelFunc
 	calls  sync.WaitGroup
+}
+
+// Judge is a node with the variant that it ran.
+type Judge struct {
+	Node    fleet.NodeID
+	Variant plan.VariantName
+}
+
+// narrows notes who has judged a record, and reports whether the query leaves it out for that.
+func (t *Trace) narrows(by Judge) bool {
+	q := &t.query
+	if q.Node == "" && q.Variant == "" {
+		return false
+	}
+	if t.Judges == nil {
+		t.Judges = map[Judge]bool{}
+	}
+	t.Judges[by] = true
+	return by != Judge{cmp.Or(q.Node, by.Node), cmp.Or(q.Variant, by.Variant)}
 }
 
 // Other is a record that a trace does not list.
@@ -214,6 +235,9 @@ func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, 
 				other.ID = strings.Clone(r.ID)
 				t.addOther(other)
 			}
+			continue
+		}
+		if t.narrows(Judge{node, r.Variant}) {
 			continue
 		}
 		if !t.query.Overlaps(r.Time, r.Time) {

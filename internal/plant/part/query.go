@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -30,6 +31,9 @@ type Query struct {
 	Others bool `json:"others,omitempty"`
 	// Every, without a Version, selects all verdicts in the range of time, by any version.
 	Every bool `json:"every,omitempty"`
+	// Variant and Node narrow the trace. Only the asker applies them, so that it can tell a mistyped name from one with no passes.
+	Variant plan.VariantName `json:"-"`
+	Node    fleet.NodeID     `json:"-"`
 	// From and To bound the time of the verdict, both included. Zero is no bound.
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`

@@ -37,6 +37,10 @@ type Record struct {
 	// Version stamped the verdict, and Reject is that verdict.
 	Version plan.Version
 	Reject  bool
+	// Variant and OtherVariant are those of Version and Other that were asked, if they have variants. Runner names the one
+	// that Version brought, if any.
+	Variant, OtherVariant plan.VariantName
+	Runner                string
 	// Score is the number that Version held against its threshold. Scored is false if there is none: no version gave a
 	// verdict, or the record is older than format 2.
 	Score  float32

@@ -8,6 +8,7 @@ import (
 	"encoding/csv"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -58,11 +59,17 @@ func NewTraceCSV(w io.Writer) *TraceCSV { return newTraceCSV(w, len(traceColumns
 // NewScoredTraceCSV is NewTraceCSV with a last column for the score.
 func NewScoredTraceCSV(w io.Writer) *TraceCSV { return newTraceCSV(w, len(traceColumns)) }
 
-var traceColumns = []string{"part", "time", "line", "node", "second_opinion", "score"}
+// NewFullTraceCSV is NewScoredTraceCSV with further columns for the variant and the runner.
+func NewFullTraceCSV(w io.Writer) *TraceCSV { return newTraceCSV(w, len(fullColumns)) }
+
+var (
+	traceColumns = []string{"part", "time", "line", "node", "second_opinion", "score"}
+	fullColumns  = slices.Concat(traceColumns, []string{"variant", "runner"})
+)
 
 func newTraceCSV(w io.Writer, columns int) *TraceCSV {
 	t := newTraceRows(w, columns)
-	_ = t.w.Write(traceColumns[:columns])
+	_ = t.w.Write(fullColumns[:columns])
 	return t
 }
 
@@ -88,6 +95,9 @@ func (t *TraceCSV) WriteTrace(ctx context.Context, trace *Trace) error {
 		return some, cmp.Or(some.visitBlocks(filter, blocks, write), table.Flush())
 	}, func(some *rows) error {
 		trace.Widened += some.Widened
+		for by := range some.Judges {
+			trace.narrows(by)
+		}
 		for _, other := range some.Others {
 			trace.addOther(other)
 		}
@@ -110,8 +120,8 @@ func (t *TraceCSV) Write(node fleet.NodeID, r *Record) error {
 		}
 	}
 	id := IDCell(r.ID)
-	if t.place == "" || !isPlainCell(id) {
-		row := []string{id, string(t.time(r.Time)), string(node.Line()), string(node), r.SecondOpinion(), r.ScoreText()}
+	if t.place == "" || !isPlainCell(id) || t.columns == len(fullColumns) {
+		row := []string{id, string(t.time(r.Time)), string(node.Line()), string(node), r.SecondOpinion(), r.ScoreText(), string(r.Variant), r.Runner}
 		return t.w.Write(row[:t.columns])
 	}
 	row := append(append(t.buffered.AvailableBuffer(), id...), ',')

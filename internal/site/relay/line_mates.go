@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
@@ -17,8 +18,9 @@ func (a *Agent) lineNews(now time.Duration, f fence.Fence, id fleet.NodeID) (new
 		if n == nil || mate.ID == id || now-n.heard >= poll.MaxPollWait+poll.Window {
 			continue
 		}
-		news.Works = append(news.Works, n.said.Works...)
-		news.Loaded = append(news.Loaded, n.said.Loaded...)
+		otherFiles := func(v plan.Version) bool { return !a.memory.Plan.SameVariant(v, id, mate.ID) }
+		news.Works = slices.Concat(news.Works, slices.DeleteFunc(slices.Clone(n.said.Works), otherFiles))
+		news.Loaded = slices.Concat(news.Loaded, slices.DeleteFunc(slices.Clone(n.said.Loaded), otherFiles))
 		r := n.said.Report
 		moves, stays := false, r.ServesAny() && now-n.heard < poll.Window
 		for _, t := range r.AllTracks() {

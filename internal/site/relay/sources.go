@@ -43,7 +43,7 @@ func (a *Agent) Sources(now time.Duration) Sources {
 	}
 	for _, id := range sortedKeys(a.nodes) {
 		n := a.nodes[id]
-		if len(s.Nodes) < maxNodeSources && now-n.heard < 2*poll.MaxPollWait && ahead(n.said.Report.OnDisk, n.said.Report.Fetch) {
+		if len(s.Nodes) < maxNodeSources && now-n.heard < 2*poll.MaxPollWait && ahead(n.said.Report.OnDisk, n.said.Report.Fetch) && a.runsNext(id, mine.Version) {
 			s.Nodes = append(s.Nodes, n.addr)
 		}
 	}

@@ -27,6 +27,7 @@ type stock struct {
 	// versions has those of the plan, sorted.
 	plan     *plan.Plan
 	versions []plan.Version
+	variants variantStock
 	// detour says that the download is not the most urgent one, and so may not use the link.
 	detour bool
 	// copyTried has how many answers HQ had given at the last detour for each of the other agent's versions.
@@ -40,7 +41,7 @@ type stock struct {
 	loaded  map[fleet.TrackID]bool
 	lacks   []fleet.ModelName
 	changes uint64
-	trees   map[plan.Version]tree
+	trees   map[treeID]tree
 	// laggards has the nodes that each version's tree keeps at its leaves.
 	laggards map[plan.Version][]fleet.NodeID
 	// cancelled has the models of the rollouts that were cancelled last, which may be started again.
@@ -83,7 +84,7 @@ func (a *Agent) listStock() {
 				if !loaded {
 					u = u.parked()
 				}
-				if v != "" && a.hasRoomFor(u, v) {
+				if v != "" && a.hasRoomFor(u, v) && !a.fitsNoNode(v) {
 					lists[u] = append(lists[u], v)
 				}
 			})
@@ -196,9 +197,15 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 	models := a.memory.Plan.Models
 	if a.stock.plan != a.memory.Plan {
 		a.stock.plan, a.stock.versions = a.memory.Plan, sortedKeys(models)
+		a.stock.variants = newVariantStock(a.memory.Plan, a.stock.variants.held)
 	}
-	holds := slices.DeleteFunc(slices.Clone(a.stock.versions), func(v plan.Version) bool { return !held(models[v].Digest) })
-	if !slices.Equal(holds, a.stock.onDisk) || a.stock.changes != a.changes || a.stock.wanted == nil {
+	holds := slices.DeleteFunc(slices.Clone(a.stock.versions), func(v plan.Version) bool {
+		if variants, has := a.stock.variants.needed[v]; has {
+			return len(variants) == 0 || slices.ContainsFunc(variants, func(m plan.Model) bool { return !held(m.Digest) })
+		}
+		return !held(models[v].Digest)
+	})
+	if a.stock.variants.take(held) || !slices.Equal(holds, a.stock.onDisk) || a.stock.changes != a.changes || a.stock.wanted == nil {
 		a.stock.onDisk, a.stock.changes = holds, a.changes
 		a.listStock()
 		a.stock.trees, a.stock.detour, a.stock.copyTried = nil, false, map[plan.Version]uint64{}
@@ -206,10 +213,11 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 		a.urgent++
 	}
 	for _, v := range a.stock.wanted {
-		keep = append(keep, models[v])
+		keep = append(keep, a.filesOf(v)...)
 	}
 	if v := a.nextFetch(); v != "" {
-		fetch = plan.Item{Version: v, Model: models[v]}
+		fetch.Version = v
+		fetch.Model, _ = a.nextFiles(v)
 	}
 	keep = append(keep, a.mayReturn()...)
 	if fetch.Version != a.stock.fetch.Version {
@@ -278,8 +286,8 @@ func (a *Agent) passOver(missing []plan.Version) {
 }
 
 func (a *Agent) nodeHas(v plan.Version) bool {
-	for _, n := range a.nodes {
-		if slices.Contains(n.said.Report.OnDisk, v) {
+	for id, n := range a.nodes {
+		if slices.Contains(n.said.Report.OnDisk, v) && a.runsNext(id, v) {
 			return true
 		}
 	}
@@ -307,7 +315,9 @@ func (a *Agent) noteCancelled(last, p *plan.Plan) {
 		_, stays := p.Models[v]
 		offers := func(l plan.Line) bool { return brings(l.Track(last.Models[v].Name), v) }
 		if !stays && slices.ContainsFunc(last.Lines, offers) {
-			a.stock.cancelled = append(a.stock.cancelled, plan.Item{Version: v, Model: last.Models[v]})
+			for _, model := range last.Stored(v) {
+				a.stock.cancelled = append(a.stock.cancelled, plan.Item{Version: v, Model: model})
+			}
 		}
 	}
 }
@@ -326,8 +336,10 @@ func (a *Agent) mayReturn() (models []plan.Model) {
 	}
 	items := slices.Clone(a.stock.cancelled)
 	for _, o := range a.memory.Orders {
-		if model, listed := a.memory.Plan.Models[o.Version]; listed && o.Kind == plan.Suspension {
-			items = append(items, plan.Item{Version: o.Version, Model: model})
+		if a.lists(o.Version) && o.Kind == plan.Suspension {
+			for _, model := range a.filesOf(o.Version) {
+				items = append(items, plan.Item{Version: o.Version, Model: model})
+			}
 		}
 	}
 	for _, item := range items {
@@ -345,6 +357,10 @@ func (a *Agent) Fetching(progress health.Fetch) {
 	}
 	if progress.Trouble != a.stock.fetch.Trouble || progress.Slow != a.stock.fetch.Slow {
 		a.news++
+	}
+	if _, hasVariants := a.stock.variants.needed[progress.Version]; hasVariants {
+		_, done := a.nextFiles(progress.Version)
+		progress.Have += done
 	}
 	a.stock.fetch = progress
 }

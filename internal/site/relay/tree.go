@@ -26,11 +26,18 @@ const (
 	maxLaggards = 4
 )
 
-// tree is the living nodes that need a version, in roster order, read as a heap. Every node's feeders stand
+// treeID names the files that a tree passes down.
+type treeID struct {
+	version plan.Version
+	variant plan.VariantName
+}
+
+// tree is the living nodes that need the same variant of a version, in roster order, read as a heap. Every node's feeders stand
 // before it in the roster, so nodes never wait in a ring, even if the two agents disagree on who is alive.
 // A laggard has a place and no address, so it feeds nobody.
 type tree struct {
 	made   time.Duration
+	size   int64
 	addrs  []string
 	places map[fleet.NodeID]int
 }
@@ -51,7 +58,7 @@ func (a *Agent) feeders(now time.Duration, f fence.Fence, r health.Node) map[pla
 			continue
 		}
 		t, p := a.tree(now, v, r.ID), a.memory.Plan
-		seconds := 8 * float64(p.Models[v].Size) * float64(len(t.addrs)) / float64(portRate.Capped(p.Site.LANCap))
+		seconds := 8 * float64(t.size) * float64(len(t.addrs)) / float64(portRate.Capped(p.Site.LANCap))
 		if addrs := t.feeders(r.ID); seconds > directTime.Seconds() && len(addrs) > 0 {
 			if feeders == nil {
 				feeders = map[plan.Version][]string{}
@@ -77,7 +84,7 @@ func (a *Agent) noteLaggard(now time.Duration, r health.Node) {
 	}
 	maps.DeleteFunc(s.laggards, func(old plan.Version, _ []fleet.NodeID) bool { return !a.lists(old) })
 	s.laggards[v] = append(s.laggards[v], r.ID)
-	delete(s.trees, v)
+	maps.DeleteFunc(s.trees, func(id treeID, _ tree) bool { return id.version == v })
 }
 
 // countLaggards returns how many each tree has, of the versions that the node lacks.
@@ -94,11 +101,13 @@ func (a *Agent) countLaggards(r health.Node) (counts map[plan.Version]int) {
 }
 
 func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree {
-	t := a.stock.trees[v]
+	variant, _ := a.memory.Plan.VariantOf(v, asker)
+	id := treeID{v, variant.Name}
+	t := a.stock.trees[id]
 	if _, placed := t.places[asker]; placed && now-t.made < treeLife {
 		return t
 	}
-	t = tree{made: now, places: map[fleet.NodeID]int{}}
+	t = tree{made: now, size: variant.Model.Size, places: map[fleet.NodeID]int{}}
 	for _, line := range a.memory.Plan.Lines {
 		track := line.Track(a.memory.Plan.Models[v].Name)
 		good := slices.ContainsFunc(track.Good, func(r plan.Release) bool { return r.Version == v })
@@ -106,7 +115,8 @@ func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree
 			continue
 		}
 		for _, listed := range line.Nodes {
-			if n := a.nodes[listed.ID]; n != nil && now-n.heard < 2*poll.MaxPollWait {
+			theirs, _ := a.memory.Plan.Variants[v].For(line.TagsOf(listed.ID))
+			if n := a.nodes[listed.ID]; n != nil && now-n.heard < 2*poll.MaxPollWait && theirs.Name == variant.Name {
 				t.places[listed.ID] = len(t.addrs)
 				if !slices.Contains(a.stock.laggards[v], listed.ID) {
 					t.addrs = append(t.addrs, n.addr)
@@ -116,9 +126,9 @@ func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree
 	}
 	if _, known := a.memory.Plan.Models[v]; known {
 		if a.stock.trees == nil {
-			a.stock.trees = map[plan.Version]tree{}
+			a.stock.trees = map[treeID]tree{}
 		}
-		a.stock.trees[v] = t
+		a.stock.trees[id] = t
 	}
 	return t
 }

@@ -94,7 +94,7 @@ func (b *Board) lose(epoch plan.Epoch, id SheetID, l lease) {
 
 // Assign returns the next task for a node whose offer has been heard.
 func (b *Board) Assign(now time.Duration, t *Trial, node fleet.NodeID, o reference.Offer) reference.Task {
-	if b.gaveUp(t) {
+	if t = t.On(node); t == nil || b.gaveUp(t) {
 		return reference.Task{}
 	}
 	if o.Scored != (plan.Digest{}) && len(o.Answers) == 0 {

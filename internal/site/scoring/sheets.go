@@ -132,15 +132,20 @@ func (s *sheet) since(id SheetID, change uint64) Sheet {
 // Prune drops the sheets whose line the plan no longer has, or whose model no line stocks, and returns their names.
 func (b *Board) Prune(p *plan.Plan) (dropped []SheetID) {
 	listed := map[plan.Digest]bool{}
+	list := func(v plan.Version) {
+		for _, model := range p.Stored(v) {
+			listed[model.Digest] = true
+		}
+	}
 	for _, line := range p.Lines {
 		for _, t := range line.AllTracks() {
 			for _, r := range t.Releases().Stocked() {
-				listed[p.Models[r.Version].Digest] = true
+				list(r.Version)
 			}
 			if t.Candidate != nil {
-				listed[p.Models[t.Candidate.Version].Digest] = true
+				list(t.Candidate.Version)
 			}
-			listed[p.Models[t.Prefetch].Digest] = true
+			list(t.Prefetch)
 		}
 	}
 	for id := range b.sheets {

@@ -24,11 +24,14 @@ type Standing struct {
 	Missed []reference.Key
 	// Crashing has the ids of the references that crashed a version.
 	Crashing []string
+	// unscored has Due.Unscored by kind.
+	unscored map[kindID][]plan.Version
 }
 
 type runID struct {
 	track   fleet.TrackID
 	rollout plan.Epoch
+	kind    kindID
 }
 
 // run is what a Board remembers of one trial: how many answers both versions have given, whether the candidate is loaded,
@@ -41,7 +44,7 @@ type run struct {
 
 // stalled reports whether the trial has had no new answer for a while, nor has its candidate just loaded.
 func (b *Board) stalled(now time.Duration, t *Trial, answered int) bool {
-	id, loaded := runID{t.Track(), t.Offered.Since}, t.Loaded[t.Candidate.Version]
+	id, loaded := runID{t.Track(), t.Offered.Since, t.kind}, t.Loaded[t.Candidate.Version]
 	if r := b.runs[id]; r == nil || r.answered != answered || loaded && !r.loaded {
 		b.runs[id] = &run{answered: answered, moved: now}
 	}
@@ -49,8 +52,7 @@ func (b *Board) stalled(now time.Duration, t *Trial, answered int) bool {
 	return now >= b.runs[id].moved+stallAfter
 }
 
-// Weigh returns the trial's standing.
-func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
+func (b *Board) weighKind(now time.Duration, t *Trial) Standing {
 	s := Standing{Report: health.References{Line: t.Line, Model: t.Model, Rollout: t.Offered.Since, Size: int64(len(t.Set.References))}}
 	for _, r := range t.Set.References {
 		if r.Defective {

@@ -1,6 +1,7 @@
 package scoring
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -34,6 +35,9 @@ type Trial struct {
 	// Models is the plan's, and Earlier lists the versions from before the baseline.
 	Models  map[plan.Version]plan.Model
 	Earlier []plan.Version
+	// kinds is set in a line's trial if either version has variants, and kind in the trial of one of them.
+	kinds []kind
+	kind  kindID
 }
 
 // TrialOf returns what a track has to score, without its set. nodes is what its line's running nodes last said.
@@ -69,6 +73,7 @@ func TrialOf(m *fence.Memory, id fleet.TrackID, nodes []poll.Statement) Trial {
 	// An offer of the version that the line runs changes nothing there.
 	if baseline, ok := f.Baseline(next); ok && canTry && next.Version != "" && next.Version != f.Releases().Head().Version {
 		t.Baseline, t.Earlier = item(baseline.Version), earlier(p, f.Good(), baseline)
+		t.kinds = kindsOf(&t, p, f.Roster(), nodes)
 	}
 	return t
 }
@@ -101,7 +106,13 @@ func earlier(p *plan.Plan, good []plan.Release, baseline plan.Release) (versions
 // Track returns the one on trial.
 func (t *Trial) Track() fleet.TrackID { return fleet.TrackID{Line: t.Line, Model: t.Model} }
 
-func (t *Trial) sheet(of plan.Item) SheetID { return SheetID{t.Line, of.Model.Digest} }
+func (t *Trial) sheet(of plan.Item) SheetID {
+	variant := t.kind.baseline
+	if of == t.Candidate {
+		variant = t.kind.candidate
+	}
+	return SheetID{t.Line, cmp.Or(variant, of.Model.Digest)}
+}
 
 // sides returns the trial's versions.
 func (t *Trial) sides() []plan.Item {
