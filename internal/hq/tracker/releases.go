@@ -35,11 +35,7 @@ func (t *Tracker) isOn(s *rollout.State, line fleet.Line, r plan.Release) bool {
 func (t *Tracker) hasBegun(s *rollout.State, line fleet.Line, r plan.Release, now time.Duration) bool {
 	return slices.ContainsFunc(line.Nodes, func(listed fleet.Node) bool {
 		n := t.node(listed.ID).Track(s.NameOf(r.Version))
-		if !invitedTo(n, r) || !new(t.Node(s, listed.ID, now)).Known() {
-			return false
-		}
-		_, lifted := s.HoldsOn(r)
-		return !slices.ContainsFunc(lifted, func(h plan.HoldRecord) bool { return h.Ended > n.Epoch && h.Covers(line.ID, r, s) })
+		return invitedTo(n, r) && new(t.Node(s, listed.ID, now)).Known() && !t.lifted.after(s, line.ID, r, n.Epoch)
 	})
 }
 

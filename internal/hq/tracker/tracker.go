@@ -52,6 +52,7 @@ type Tracker struct {
 	// pendingTakes has the Since of each passed release that a node served on HQ's lease, in a report that a newer one has replaced.
 	pendingTakes  rollout.ByTrack[plan.Epoch]
 	unsound       unsound
+	lifted        liftedHolds
 	totals        totals
 	references    map[fleet.PlantID]referenceReports
 	confirmations confirmations
