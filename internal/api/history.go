@@ -117,6 +117,7 @@ const (
 	ActionTake          Action = "version_taken"
 	ActionOffer         Action = "version_offered"
 	ActionPlanWaves     Action = "plan_waves"
+	ActionPark          Action = "line_parked"
 	ActionLocal         Action = "local_decision"
 	ActionStartHQ       Action = "hq_started"
 	ActionBury          Action = "bury_history"

@@ -18,8 +18,8 @@ type Targets struct {
 	// Model is the name of the tracks that it has on the lines.
 	Model fleet.ModelName        `json:"model,omitempty"`
 	Lines map[fleet.LineID]Place `json:"lines"`
-	// Required has each wave's required nodes in roster order. A wave that has begun can only lose nodes, and only
-	// through an operator: by an excuse, a skip or a fleet file.
+	// Required has each wave's required nodes in roster order. A wave that has begun loses nodes only through an
+	// operator, by an excuse, a skip or a fleet file, or by ParkLine. Only that can give it others.
 	Required [][]fleet.NodeID `json:"required"`
 	// Takers has the nodes that run the candidate on each line that is split or halved.
 	Takers map[fleet.LineID][]fleet.NodeID `json:"takers,omitempty"`

@@ -28,7 +28,7 @@ func commandOn(t *rapid.T, s *State, name string) Command {
 	if r := s.Rollouts[v]; r != nil {
 		advance := Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: gate.Decision{Outcome: gate.Advance}}
 		commands = append(commands, advance, advance, advance, Cancel{v}, Skip{v, fleet.Scope(line)},
-			PlanWaves{r.Release, begin.Spec.Running}, Wake{r.Release, []fleet.LineID{line}},
+			PlanWaves{r.Release, begin.Spec.Running}, ParkLine{r.Release, r.Wave(), line}, Wake{r.Release, []fleet.LineID{line}},
 			Take{s.NameOf(v), map[fleet.LineID]plan.Epoch{line: r.Since}}, HoldFleet{Release: r.Release, Ground: plan.GroundSurge, Seq: s.Seq})
 	}
 	return rapid.SampledFrom(commands).Draw(t, "command")

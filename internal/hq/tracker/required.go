@@ -38,6 +38,8 @@ type assessment struct {
 	heard  bool
 	// lines has the deciding wave's required lines that can soak.
 	lines []lineState
+	// unmet lists the current wave's required lines that have several model names, and hold it back.
+	unmet []fleet.Line
 }
 
 func (a *assessment) blockers() []api.Obstacle { return slices.Concat(a.silent, a.others) }
@@ -96,7 +98,11 @@ func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration
 			for n < len(nodes) && nodes[n].Line() == line {
 				n++
 			}
+			blocked := in.blocked
 			in.checkLine(line, nodes[:n], i+1, i+1 == deciding)
+			if in.blocked > blocked && i+1 == r.Wave() && t.node(nodes[0]).line.Parks() {
+				in.unmet = append(in.unmet, *t.node(nodes[0]).line)
+			}
 			nodes = nodes[n:]
 		}
 	}

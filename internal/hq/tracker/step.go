@@ -55,7 +55,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		if r.Wave() > 0 && !w.gate.unheard {
 			evidence[r.Version] = &decision.Evidence
 		}
-		chores = slices.Concat(chores, t.referenceDoubtsToClear(s, r), t.wavesDue(s, r, now), w.ageDue(r, now))
+		chores = slices.Concat(chores, t.referenceDoubtsToClear(s, r), t.wavesDue(s, r, now), t.parkingDue(s, r, a, now), w.ageDue(r, now))
 		j := rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: decision}
 		switch decision.Outcome {
 		case gate.RollBack, gate.Cancel, gate.Pause:
