@@ -87,6 +87,7 @@ func writeVerdict(w http.ResponseWriter, req inference, v Verdict) error {
 	wanted := req.outputs
 	resp := inferResponse{ID: req.part, Model: req.model, Version: v.Version, Outputs: []wireTensor{}}
 	resp.Parameters.Epoch, resp.Parameters.Node, resp.Parameters.Reinspect = v.Epoch, v.Node, v.Reinspect
+	resp.Parameters.Via = v.Via
 	var tail []byte
 	anyBinary, room := false, math.MaxInt32
 	if len(wanted.named) == 0 && !wanted.binary {
@@ -155,7 +156,7 @@ func decodeVerdict(answer []byte, jsonLength string) (Verdict, error) {
 		return Verdict{}, errors.New("the first output is not the verdict")
 	}
 	v := Verdict{
-		Part: resp.ID, Version: resp.Version, Epoch: resp.Parameters.Epoch, Node: resp.Parameters.Node,
+		Part: resp.ID, Version: resp.Version, Epoch: resp.Parameters.Epoch, Node: resp.Parameters.Node, Via: resp.Parameters.Via,
 		Reject: outputs[0].Data[0] != 0, Reinspect: resp.Parameters.Reinspect,
 	}
 	var further []Tensor

@@ -169,6 +169,9 @@ func protoVerdict(req inference, v Verdict) *pb.Answer {
 			"reinspect": {Value: &pb.Parameter_Flag{Flag: v.Reinspect}},
 		},
 	}
+	if v.Via != "" {
+		answer.Parameters["via"] = &pb.Parameter{Value: &pb.Parameter_Text{Text: v.Via}}
+	}
 	for _, t := range outputs {
 		answer.RawOutputs = append(answer.RawOutputs, t.appendBinary(nil))
 	}

@@ -84,6 +84,7 @@ type inferResponse struct {
 		Epoch     uint64 `json:"epoch"`
 		Node      string `json:"node"`
 		Reinspect bool   `json:"reinspect"`
+		Via       string `json:"via,omitempty"`
 	} `json:"parameters"`
 	Outputs []wireTensor `json:"outputs"`
 }

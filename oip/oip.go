@@ -55,6 +55,8 @@ type Verdict struct {
 	Part, Version string
 	Epoch         uint64
 	Node          string
+	// Via is the node that was asked, if that has passed the part on to Node. A station does better to ask another for a while.
+	Via string
 	// Reinspect asks the station to set a passed part aside for a second look.
 	Reject, Reinspect bool
 	// Score is the number that the model compared with its threshold, and Class the kind of defect that it belongs to,

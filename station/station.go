@@ -96,6 +96,9 @@ func (l *Line) Close() {
 	}
 }
 
+// errPassedOn has a node avoided like one that refuses, since the way through it is the longer one.
+var errPassedOn = errors.New("the node has passed the part on to a line mate")
+
 type answer struct {
 	node    *node
 	took    time.Duration
@@ -146,7 +149,11 @@ func (l *Line) ask(ctx context.Context, part string, req *oip.Request, n *node, 
 			verdict, err = oip.Verdict{}, fmt.Errorf("this is node %s, which is not of line %s: check the station's addresses", verdict.Node, l.options.Line)
 		}
 		done(verdict, err)
-		l.roster.answered(n, now, now.Sub(sent), err)
+		own := err
+		if verdict.Via != "" {
+			own = errPassedOn
+		}
+		l.roster.answered(n, now, now.Sub(sent), own)
 		answers <- answer{n, now.Sub(sent), verdict, err}
 	})
 }

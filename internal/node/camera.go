@@ -34,7 +34,7 @@ func (w wholePort) onlyName() oip.Inspector {
 	if line.Parks() {
 		return nil
 	}
-	return w.as(cameraPort{w.node, line.Names()[0]})
+	return w.as(cameraPort{node: w.node, model: line.Names()[0]})
 }
 
 func (w wholePort) Names() (names []string) {
@@ -49,7 +49,7 @@ func (w wholePort) Model(name string) (oip.Inspector, bool) {
 	model, err := fleet.ParseModelName(name)
 	line, listed := w.line()
 	// A node without a plan cannot say that its line lacks a name, and the station should try a line mate.
-	return w.as(cameraPort{w.node, model}), err == nil && (line.Lists(model) || !listed)
+	return w.as(cameraPort{node: w.node, model: model}), err == nil && (line.Lists(model) || !listed)
 }
 
 func (w wholePort) Inspect(context.Context, oip.Part) (oip.Verdict, error) {
@@ -101,6 +101,8 @@ func (w wholePort) Describe() oip.Description {
 type cameraPort struct {
 	*node
 	model fleet.ModelName
+	// passed says that its parts come from a line mate, and so are not passed on again.
+	passed bool
 }
 
 // noteArrival starts the name's load if it is parked, and keeps it loaded. It needs the node's mu.
@@ -110,7 +112,7 @@ func (c cameraPort) noteArrival() {
 	}
 }
 
-func (c cameraPort) Inspect(_ context.Context, p oip.Part) (oip.Verdict, error) {
+func (c cameraPort) Inspect(ctx context.Context, p oip.Part) (oip.Verdict, error) {
 	arrived := clock.Now()
 	c.mu.Lock()
 	c.noteArrival()
@@ -127,12 +129,14 @@ func (c cameraPort) Inspect(_ context.Context, p oip.Part) (oip.Verdict, error) 
 	defer done()
 	p.Upload += clock.Now() - arrived
 	verdict, err := c.judge(&job{Part: p, model: c.model, arrived: clock.Now()})
-	if err != nil {
-		c.countRefusal(statusOf(err))
-		return verdict, err
+	if err == nil {
+		c.countVerdict(verdict, clock.Now()-arrived)
+		return verdict, nil
 	}
-	c.countVerdict(verdict, clock.Now()-arrived)
-	return verdict, nil
+	if verdict, err = c.passOn(ctx, p, err); err != nil {
+		c.countRefusal(statusOf(err))
+	}
+	return verdict, err
 }
 
 func statusOf(err error) int {

@@ -175,6 +175,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	n.images.Mount(mux)
 	images.MountMarks(mux, filepath.Join(n.Config.Data, marksFile))
 	n.mountTrials(mux)
+	n.mountPassedParts(mux)
 	n.MountMetrics(mux, n.settledPlan, n.report)
 
 	guidance := n.recallLimits()

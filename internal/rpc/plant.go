@@ -20,6 +20,8 @@ const (
 	PathFrameSizes = "/lan/v1/frame-sizes"
 	// PathTrial, on a node, is the root of a camera port for a line mate's copies of parts. They leave no record.
 	PathTrial = "/lan/v1/trial"
+	// PathPassOn is the same for the parts of a line mate that has stepped aside. They are judged and recorded like any other.
+	PathPassOn = "/lan/v1/pass-on"
 	// PathPlantNode, on a node, exchanges a poll.PlantNode with a node that is booting.
 	PathPlantNode = "/lan/v1/fellow"
 	// PathStart, on a node, takes a poll.Start from the holder of the node's own key, and gives an api.Receipt.

@@ -171,10 +171,20 @@ func (c *camera) trace(model fleet.ModelName, part, url string) func(oip.Verdict
 			Part: part, Model: model, Node: c.nodes[url], Sent: sent, Received: clock.Now(),
 			Verdict: verdictOf(verdict), Defective: c.isDefective(part), Error: errorText(err),
 		}
-		for _, o := range c.observers {
-			if o.Attempt != nil {
-				o.Attempt(attempt)
-			}
+		if verdict.Via != "" {
+			// The verdict is that of the node which stamped it.
+			passed := attempt
+			passed.Verdict, passed.Error, attempt.Node = Verdict{}, "passed on to "+verdict.Node, fleet.NodeID(verdict.Node)
+			c.attempted(passed)
+		}
+		c.attempted(attempt)
+	}
+}
+
+func (c *camera) attempted(a Attempt) {
+	for _, o := range c.observers {
+		if o.Attempt != nil {
+			o.Attempt(a)
 		}
 	}
 }

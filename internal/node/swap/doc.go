@@ -21,6 +21,7 @@
 // waiting_for_part, until a line mate has judged a part or a copy of one. Verdicts on copies leave no record (parts.go).
 //
 // In a rollback, a node that must load its fallback marks every verdict, and steps aside once a line mate serves a sound version.
+// It then passes its parts on to that one (substitutes.go).
 // One that cannot load it takes a turn to stop. The line's last nodes stay on the withdrawn version, as refused (goal.go).
 //
 // # Booting

@@ -50,12 +50,14 @@ type turn struct {
 	// out is set from leaving for a swap until the node serves again. leftFor is the newer version that it left for.
 	out     bool
 	leftFor plan.Version
+	// aside says that it left only so that a line mate's sound version would judge its parts.
+	aside bool
 	// since is when the node left, or its load ended.
 	since time.Duration
 }
 
 // giveWay drops the request, and with it any answers on their way.
-func (t *turn) giveWay() { *t = turn{out: t.out, leftFor: t.leftFor, since: t.since} }
+func (t *turn) giveWay() { *t = turn{out: t.out, aside: t.aside, leftFor: t.leftFor, since: t.since} }
 
 // want begins anew if the request has changed.
 func (t *turn) want(r request) {
@@ -67,7 +69,7 @@ func (t *turn) want(r request) {
 
 // use ends the wait for the request, which has been granted.
 func (t *turn) use(now time.Duration) {
-	*t = turn{out: t.request.leaves() && !t.request.forGood(), since: now}
+	*t = turn{out: t.request.leaves() && !t.request.forGood(), aside: t.request.reason == toStepAside, since: now}
 }
 
 // end is for a node that has switched versions, and so needs no turn any more.
