@@ -66,6 +66,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [A camera's fault is not the version's](a-cameras-fault.md)
 - [Counts that were not the ones that decided](counts-that-decided.md)
 - [The gate's figures, case by case](gate-figures-by-case.md)
+- [Simulated models that err as real ones do, and an oracle](calibrated-models.md)
 - [An alarm holds files](holding-files.md)
 - [Waiting on weak hints, and allowing for a lean that labels show](weak-hints-and-shown-leans.md)
 - [Mending the gate's rules where release 3 decided better](mending-the-gates-rules.md)

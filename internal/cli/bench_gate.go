@@ -22,6 +22,7 @@ func (a *app) benchGateCommand() *cobra.Command {
 	cmd.Flags().IntVar(&o.Runs, "runs", 200, "runs of each case")
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 1, "the same seed gives the same figures")
 	cmd.Flags().StringVar(&o.Match, "match", "", "run only the cases whose name holds this text")
+	cmd.Flags().BoolVar(&o.Calibrated, "calibrated", false, "use models that are fitted to real ones: recall 0.52, and equal ones disagree on 11% of defects")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if o.Runs < 1 || o.Runs > mostGateRuns {
 			return badInput(fmt.Errorf("--runs must be from 1 to %d", mostGateRuns))

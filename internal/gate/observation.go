@@ -48,6 +48,8 @@ type Observation struct {
 	Steady int64
 	// Shadow says that the baseline gave the verdict.
 	Shadow bool
+	// Machine is only for a part that some version rejected.
+	Machine Machine
 
 	// Candidate is the newer version's opinion, also after promotion. A version rejects a part if it rejects any view.
 	// A node that a wave keeps on the baseline gives only Baseline, and one with no second opinion only Candidate.

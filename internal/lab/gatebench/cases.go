@@ -21,9 +21,11 @@ const driftedRecall = 0.92
 // scenario is what happens on the lines.
 type scenario struct {
 	// steered says that an operator gives commands at random during the rollout.
-	steered  bool
-	trial    func(*world) trial
-	criteria plan.Criteria
+	steered bool
+	// calibrated says that the versions err as often, and as differently, as real ones.
+	calibrated bool
+	trial      func(*world) trial
+	criteria   plan.Criteria
 	// recall is the candidate's, on the lines in only if that is set, and after soundUntil. At zero it passes every part.
 	recall     float64
 	only       fleet.Scope
@@ -80,6 +82,10 @@ type scenario struct {
 	patience int
 	// fewPlants runs only the last four, and endsWhenHeld no further than the hold. Both save time where one line is bad.
 	fewPlants, endsWhenHeld bool
+	// nodes is how many each line deals its parts to, or zero if the case does not tell them apart. With variants, the last has
+	// one of its own. With onlyLastNode, the candidate is worse only there.
+	nodes                  int
+	variants, onlyLastNode bool
 	// outlastsPause lets a paused rollout run on, for a figure that asks whether it is rolled back later.
 	outlastsPause bool
 }

@@ -30,6 +30,7 @@ var (
 	minutesToPass     = figure{name: "minutes to ship, median", of: median(endedIn(gate.Advance), minutes)}
 	minutesToStop     = figure{name: "minutes to pause or roll back, median", of: median(stopped, minutes)}
 	minutesToHold     = figure{name: "minutes to hold, median", of: median(wasHeld, func(e ending) float64 { return float64(e.heldAfter) / minute })}
+	oracleToHold      = figure{name: "the oracle's minutes, median", of: median(func(e ending) bool { return e.oracleAfter > 0 }, func(e ending) float64 { return float64(e.oracleAfter) / minute })}
 	neverHeld         = figure{name: "not held within a day", unit: "%", of: share(func(e ending) bool { return !wasHeld(e) })}
 	minutesToWithdraw = figure{name: "minutes to withdraw, median", of: median(endedIn(gate.RollBack), minutes)}
 	minutesToLastLine = figure{name: "minutes to the last line, median", of: median(func(e ending) bool { return e.lastLine > 0 }, func(e ending) float64 { return float64(e.lastLine) / minute })}

@@ -19,6 +19,8 @@ type Options struct {
 	Workers int
 	// Match keeps only the cases whose name holds it.
 	Match string
+	// Calibrated puts models that are fitted to real ones in the place of the ideal ones, for which the targets were set.
+	Calibrated bool
 }
 
 // Result is one figure for one case.
@@ -40,6 +42,9 @@ func Run(ctx context.Context, o Options, done func(Result)) error {
 	for _, r := range slices.Concat(realisticRows(), holdRows(), uniformRows()) {
 		if !strings.Contains(r.name, o.Match) {
 			continue
+		}
+		if o.Calibrated {
+			r.scenario.calibrated, r.target = true, noTarget
 		}
 		if trials[r.scenario] == nil {
 			all, err := simulate(ctx, r, o)

@@ -86,9 +86,11 @@ func (w *world) label(l lot, n int64, defective bool) {
 	if before.Label != gate.Unlabelled {
 		l.part.SecondLook = gate.LabelOf(defective)
 		l.line.plant.watch.UpdateMany(&before, &l.part, n)
+		w.tellOracle(&l, &before, n)
 		return
 	}
 	l.part.Label = gate.LabelOf(defective)
+	w.tellOracle(&l, &before, n)
 	if defective && w.blind {
 		l.part.Class = l.class
 	}

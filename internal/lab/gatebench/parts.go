@@ -55,6 +55,10 @@ func (w *world) draw(l *line) {
 	}
 	rejects := w.falseRejects + byCandidate*(1-w.falseRejects)
 	recall, baselineRecall := w.recalls(l)
+	good, defective := w.ofGoods(byCandidate, false), w.ofDefects(recall, baselineRecall)
+	if w.calibrated {
+		rejects = good.ofEither()
+	}
 	start, end := int64(w.now*partsPerSecond), int64((w.now+w.step)*partsPerSecond)
 	for done := start; ; l.next += 1 + w.skip(runs+rejects) {
 		w.passGood(l, done, min(l.next, end))
@@ -64,6 +68,11 @@ func (w *world) draw(l *line) {
 		draw := w.random.Float64() * (runs + rejects)
 		candidate, baseline, parts := gate.Reject, gate.Pass, 1
 		switch {
+		case w.calibrated && draw < runs:
+			candidate, baseline = defective.at(draw / runs)
+			parts = w.runLength
+		case w.calibrated:
+			candidate, baseline = good.at(draw - runs)
 		case draw < runs*w.hard:
 			candidate, parts = gate.Pass, w.runLength
 		case draw < runs:
@@ -81,6 +90,11 @@ func (w *world) draw(l *line) {
 		}
 		done = l.next + 1
 	}
+}
+
+// at returns the opinions that a draw between zero and one stands for.
+func (c chances) at(draw float64) (candidate, baseline gate.Opinion) {
+	return gate.OpinionOf(draw < c.both || draw >= c.ofBaseline() && draw < c.ofEither()), gate.OpinionOf(draw < c.ofBaseline())
 }
 
 // recalls returns the two versions' recall on the line at present.

@@ -37,6 +37,7 @@ func (w *world) watchUntil(until int) ending {
 		if e.heldAfter = heldAt; heldAt == 0 && outcome == gate.RollBack {
 			e.heldAfter = e.seconds
 		}
+		e.oracleAfter = w.oracleAfter
 		e.heldShare = float64(heldTime) / float64(max(1, allTime))
 		return e
 	}
@@ -63,6 +64,7 @@ func (w *world) watchUntil(until int) ending {
 		}
 		w.advance()
 		w.wave = 0
+		w.askOracle()
 		// A sound version is looked at every half hour, which can hide a brief alarm.
 		if sound := w.now <= w.soundUntil || w.soundUntil == 0; sound && w.realistic && w.now%(30*minute) != 0 && len(w.hq.Standing()) == 0 {
 			continue
@@ -71,9 +73,10 @@ func (w *world) watchUntil(until int) ending {
 			return end(gate.RollBack)
 		}
 		if heldAt == 0 && w.now > w.soundUntil && !w.anyLine(func(l *line) bool { return w.worse(l) && !l.held }) {
-			if heldAt = w.now - w.soundUntil; w.endsWhenHeld {
-				break
-			}
+			heldAt = w.now - w.soundUntil
+		}
+		if w.endsWhenHeld && heldAt > 0 && w.oracleAfter > 0 {
+			break
 		}
 	}
 	return end(gate.Wait)

@@ -73,6 +73,14 @@ func halfOfReinspect(s *scenario) { s.labels.reinspect.share = 0.5 }
 
 func followingMarks(s *scenario) { s.followsMarks = true }
 
+func withNodes(n int) change { return func(s *scenario) { s.nodes = n } }
+
+func withVariants(s *scenario) { s.variants = true }
+
+func onLastNode(s *scenario) { s.onlyLastNode = true }
+
+func untilHeld(s *scenario) { s.endsWhenHeld = true }
+
 func stale(s *scenario) { s.staleReferences = true }
 
 func badCanary(s *scenario) { s.badCanary = true }
@@ -221,7 +229,7 @@ func holdRows() (rows []row) {
 		{"plain lab, all marks", plain(1), true}, {"plain lab, no marks", plain(0.0002), false},
 	} {
 		add := func(name string, trial func(*world) trial, recall float64, changes []change, targets ...target) {
-			s := realWorld(trial, recall, append([]change{lab.habits}, changes...)...)
+			s := realWorld(trial, recall, append([]change{lab.habits, withNodes(nodesPerLine)}, changes...)...)
 			for _, t := range targets {
 				if !lab.promised {
 					t.most = none
@@ -237,7 +245,7 @@ func holdRows() (rows []row) {
 			return without
 		}
 		fall := func(name string, recall, hold, withdraw float64, changes ...change) {
-			add(name, fleetDay, recall, append(changes, turningBad), target{minutesToHold, hold}, target{minutesToWithdraw, withdraw}, target{neverHeld, none})
+			add(name, fleetDay, recall, append(changes, turningBad), target{minutesToHold, hold}, target{minutesToWithdraw, withdraw}, target{neverHeld, none}, target{oracleToHold, none})
 		}
 		fall("the fleet falls to 0.90", 0.90, 7, either(13, 15))
 		fall("the fleet falls to 0.50", 0.50, 1, 5)
@@ -248,6 +256,8 @@ func holdRows() (rows []row) {
 		fall("a line passes everything", 0, 8, either(70, none), oneLine, passesAll)
 		fall("a line goes blind", 0, either(25, 60), either(80, none), oneLine)
 		fall("a line falls to 0.90", 0.90, either(240, 1440), either(720, none), oneLine)
+		fall("one node of six falls to 0.50", 0.50, either(60, none), none, oneLine, withNodes(6), onLastNode, untilHeld)
+		fall("a variant on one node in six falls to 0.50 in a plant", 0.50, none, none, onePlant, withNodes(6), onLastNode, withVariants)
 		fall("the fleet goes blind to a class", 0.98, none, none, func(s *scenario) { s.blind = true })
 		fall("good parts an hour late, as the fleet falls to 0.90", 0.90, none, none, goodsAnHourLate)
 		ships := []target{{minutesToPass, none}, {minutesToLastLine, either(200, 350)}, {rolledBack, 1}}

@@ -47,13 +47,14 @@ func (w *world) score(l *line, n int64) {
 	if w.staleReferences {
 		recall = w.baselineRecall
 	}
-	defective, good := caught(recall, w.baselineRecall, w.nested), paired(w.candidateRejects, w.falseRejects, w.nested)
+	defective, good := w.ofDefects(recall, w.baselineRecall), w.ofGoods(w.candidateRejects, w.nested)
 	var mistaken int64
 	if w.references != gate.Imported {
-		defective, good = w.collected(defective, w.baselineRecall, 1-(1-w.baselineRecall)/2), w.collected(good, w.falseRejects, 0.5)
-		found, wrong := l.defectRate*w.baselineRecall*(1-w.wrong), w.falseRejects*w.wrong
+		catches, rejects := defective.ofBaseline(), good.ofBaseline()
+		defective, good = w.collected(defective, catches, w.ofDefects(w.baselineRecall, w.baselineRecall).both/catches), w.collected(good, rejects, 0.5)
+		found, wrong := l.defectRate*catches*(1-w.wrong), rejects*w.wrong
 		mistaken = w.binomial(n, wrong/(found+wrong))
-		l.references.FalseRejects = int64(100 * w.falseRejects * (1 - w.wrong) / (found + wrong))
+		l.references.FalseRejects = int64(100 * rejects * (1 - w.wrong) / (found + wrong))
 	}
 	count := func(n int64, labelledDefective bool, c chances) {
 		for _, kind := range w.sort(n, c) {

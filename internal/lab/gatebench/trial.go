@@ -27,6 +27,8 @@ type ending struct {
 	// heldAfter is the time until the candidate was out of service wherever it is worse, and lastLine that until it
 	// served on every line. Either is zero if that never came.
 	heldAfter, lastLine int
+	// oracleAfter is the oracle's heldAfter.
+	oracleAfter int
 	// tripped says that an alarm held the candidate, and heldShare is the share of the lines' time for which one did.
 	tripped   bool
 	heldShare float64

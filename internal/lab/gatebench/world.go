@@ -51,6 +51,7 @@ type line struct {
 	share      float64
 	loaded     int
 	references referenceSet
+	machines   []gate.Machine
 	// held says that a hold has returned it to the baseline.
 	held bool
 	// next is the position of the next part that is drawn by itself.
@@ -64,6 +65,9 @@ type lot struct {
 	n         int64
 	defective bool
 	class     string
+	// machines are those that may have judged them, and hypotheses is set where the version has turned bad.
+	machines   []gate.Machine
+	hypotheses *hypotheses
 }
 
 // world is one run of a scenario.
@@ -104,6 +108,9 @@ type world struct {
 	// defects counts the labelled defects so far, and lost the defects that only the baseline rejected. Those in
 	// shipped left the station.
 	defects, lost, shipped int
+	// oracle is its ln odds so far, and oracleAfter the time that it took to hold the version, or zero.
+	oracle      float64
+	oracleAfter int
 }
 
 func newWorld(s *scenario, random *rand.Rand) *world {
@@ -115,7 +122,7 @@ func newWorld(s *scenario, random *rand.Rand) *world {
 		if s.realistic {
 			p.delay = int(w.between(fastestLab, slowestLab))
 			for l := range linesPerPlant {
-				p.lines = append(p.lines, &line{id: lineID(i, l), plant: p, defectRate: w.between(fewestDefects, mostDefects)})
+				p.lines = append(p.lines, &line{id: lineID(i, l), plant: p, defectRate: w.between(fewestDefects, mostDefects), machines: s.machinesOf(lineID(i, l))})
 			}
 			w.rememberLabels(p)
 		}
@@ -129,9 +136,13 @@ func newWorld(s *scenario, random *rand.Rand) *world {
 
 // rememberLabels gives a plant two days on which its lab has labelled the baseline's rejects.
 func (w *world) rememberLabels(p *plant) {
+	good, caught := w.falseRejects, 1.0
+	if w.calibrated {
+		good, caught = rejectsScale*good, recallScale
+	}
 	for _, l := range p.lines {
 		for _, ago := range [...]int{2 * day, day} {
-			for label, share := range map[gate.Label]float64{gate.Good: w.falseRejects, gate.Defective: l.defectRate} {
+			for label, share := range map[gate.Label]float64{gate.Good: good, gate.Defective: l.defectRate * caught} {
 				part := gate.Observation{Line: l.id, Trial: gate.Trial{New: baseline}, At: clock(-ago), Candidate: gate.Reject, Label: label}
 				p.watch.UpdateMany(&gate.Observation{}, &part, int64(share*hour*partsPerSecond))
 			}
