@@ -17,6 +17,14 @@ type Hold struct {
 	Routine bool `json:"routine,omitempty"`
 	// NeedsPerson says that a day's labels have not decided it.
 	NeedsPerson bool `json:"needs_person,omitempty"`
+	// Suspects has the nodes and variants that alone show the loss, once labels tell them from the others.
+	Suspects plan.Suspects `json:"suspects,omitempty"`
+}
+
+// Name adds those of the suspects that the hold is about.
+func (h *Hold) Name(all plan.Suspects) {
+	h.Suspects = all.Under(h.Version, h.Scope)
+	h.Reason += h.Suspects.Words()
 }
 
 // LiftRequest ends holds without the labels that they wait for.

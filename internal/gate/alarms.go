@@ -128,20 +128,26 @@ func (l lab) leanAfter(labelsRang bool) float64 {
 // signs reads a tally, for all defects or for one class.
 func (l lab) signs(t *health.Tally, class string, held bool) signs {
 	c := &t.Counts
-	s := signs{
-		lostParts: float64(c.OnlyIncumbent.Judged), gainedParts: float64(c.OnlyCandidate.Judged), jointParts: float64(c.Both.Judged),
-		parts: float64(c.Paired()), partRuns: float64(c.OnlyIncumbent.PartRuns + c.OnlyCandidate.PartRuns),
-		goodLost: float64(c.OnlyIncumbent.Labelled - c.OnlyIncumbent.Defective), lostRuns: float64(c.OnlyIncumbent.DefectRuns),
-		gained: float64(c.OnlyCandidate.Defective), labelledGained: float64(c.OnlyCandidate.Labelled),
-	}
-	missed, caught := &c.OnlyIncumbent, &c.Both
+	s := l.signsOf(&c.Both, &c.OnlyIncumbent, &c.OnlyCandidate, held)
+	s.parts = float64(c.Paired())
 	if class != "" {
-		missed, caught = &health.Cell{}, &health.Cell{}
+		var found health.ClassCounts
 		if i := slices.IndexFunc(t.Classes, func(c health.ClassCounts) bool { return c.Class == class }); i >= 0 {
-			missed, caught = &t.Classes[i].OnlyIncumbent, &t.Classes[i].Both
+			found = t.Classes[i]
 		}
+		own := l.signsOf(&found.Both, &found.OnlyIncumbent, &found.OnlyCandidate, held)
+		s.lost, s.joint = own.lost, own.joint
 	}
-	s.lost, s.joint = float64(missed.Defective), float64(caught.Defective)
+	return s
+}
+
+// signsOf reads the cells of the joint, lost and gained parts.
+func (l lab) signsOf(caught, missed, added *health.Cell, held bool) signs {
+	s := signs{
+		lostParts: float64(missed.Judged), gainedParts: float64(added.Judged), jointParts: float64(caught.Judged), partRuns: float64(missed.PartRuns + added.PartRuns),
+		lost: float64(missed.Defective), joint: float64(caught.Defective), goodLost: float64(missed.Labelled - missed.Defective), lostRuns: float64(missed.DefectRuns),
+		gained: float64(added.Defective), labelledGained: float64(added.Labelled),
+	}
 	if l.secondLooks {
 		s.lost = float64(missed.Confirmed)
 	}
@@ -207,17 +213,27 @@ func (h *history) add(s *signs, age int64, epoch plan.Epoch, a answers) {
 	}
 }
 
+// join adds another scope's signs, as far as the label alarm reads them.
+func (h *history) join(other *history) {
+	for i := range h.windows {
+		h.windows[i].add(&other.windows[i], 1)
+	}
+	h.all.add(&other.all, 1)
+}
+
 // upperShare returns the share that hits are of n, net of some others, plus three deviations.
 func upperShare(hits, others, n float64) float64 {
 	return (hits - others + 3*math.Sqrt(max(0, hits+others)+1)) / (max(0, n) + 1)
 }
 
 // labelAlarm reports whether the lost defects have lately risen above their earlier share in usual, which is the scope
-// itself or its parent. A line is also given its plant as peers.
-func (h *history) labelAlarm(slack float64, usual, others *history, secondLooks bool, odds float64) bool {
+// itself or its parent. A line is also given its plant as peers. A machine must also lose more than the others of each scope
+// that it is among, in the same minutes.
+func (h *history) labelAlarm(slack float64, usual, others *history, secondLooks bool, odds float64, among ...*history) bool {
 	// So high a share is never usual, and so many defects among the lost parts are never wrong labels.
 	const grossShare, beyondWrong = 0.5, 2 * mostWrong
 	var recent, othersRecent signs
+	var amongRecent [2]signs
 	cleared := h.cleared.lostShare()
 	if others != nil {
 		cleared = max(cleared, others.cleared.lostShare())
@@ -227,11 +243,17 @@ func (h *history) labelAlarm(slack float64, usual, others *history, secondLooks 
 		if others != nil {
 			othersRecent.add(&others.windows[i], 1)
 		}
+		for j, scope := range among {
+			amongRecent[j].add(&scope.windows[i], 1)
+		}
 		if h.windows[i].lost == 0 {
 			continue
 		}
 		earlier := usual.all.less(&recent)
 		margin := slack + max(min(grossShare, upperShare(earlier.lost, 0, earlier.lost+earlier.joint)), cleared)
+		for j := range among {
+			margin = max(margin, slack+new(amongRecent[j].less(&recent)).lostShare())
+		}
 		runs := 1 + max(runExcess(recent.lostRuns, recent.lost), runExcess(usual.all.lostRuns, usual.all.lost))
 		if margin >= 1 || (balance{against: recent.lost, even: recent.joint, runs: runs}).shareAbove(margin) < odds {
 			continue

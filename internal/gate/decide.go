@@ -54,6 +54,8 @@ type hearing struct {
 	cleared []fleet.LineID
 	// next lists the plants that the next wave is to take.
 	next []fleet.PlantID
+	// spared says that every proof rests on single nodes, and so only keeps the wave waiting.
+	spared bool
 	// relaxed says that defects are scarce, and that the file then asks for less.
 	relaxed bool
 	// waits has all that speaks against an advance, the gravest first.
@@ -65,7 +67,20 @@ func (p *Pool) Decide(in Input) Decision {
 	if in.Wave < 1 || in.Wave > len(in.Waves) {
 		return Decision{Reason: fmt.Sprintf("the rollout has no wave %d", in.Wave)}
 	}
+	in.Suspects = slices.DeleteFunc(slices.Clone(in.Suspects), func(s plan.Suspect) bool {
+		return s.Node == "" || !slices.ContainsFunc(in.Lines, func(l Line) bool { return l.ID == s.Line })
+	})
+	d := newHearing(in, p.pooled(in)).decide()
+	if d.Outcome != RollBack || len(in.Suspects) == 0 || !p.restsOnNodes(in) {
+		return d
+	}
 	h := newHearing(in, p.pooled(in))
+	h.spared, h.waits = true, []string{d.Reason + oneNodeWords(in.Suspects[0])}
+	return h.decide()
+}
+
+func (h *hearing) decide() Decision {
+	in := h.Input
 	h.relaxed = h.relaxes()
 	wave := in.Waves[in.Wave-1]
 	ev := Evidence{Wave: in.Wave, Shadow: wave.Shadow, Since: h.whole.since}
@@ -237,7 +252,7 @@ func (h *hearing) unit(scope fleet.Scope) *unit {
 
 // stop notes a reason to end or pause the rollout, unless a person has overruled it.
 func (h *hearing) stop(outcome Outcome, ground plan.Ground, reason string) {
-	if _, noted := h.stops[outcome]; !noted && (outcome != Pause || !h.overruled(ground)) {
+	if _, noted := h.stops[outcome]; !noted && (outcome != Pause || !h.overruled(ground)) && (outcome != RollBack || !h.spared) {
 		h.stops[outcome] = Decision{Outcome: outcome, Ground: ground, Reason: reason}
 	}
 }

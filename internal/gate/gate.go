@@ -71,6 +71,8 @@ type Input struct {
 	Holds, Lifted []plan.HoldRecord
 	// BeyondLabels lists those of Holds that are from an earlier release, and that no labels can lift any more.
 	BeyondLabels []plan.Hold
+	// Suspects lists the nodes that alone show a loss, as their plants have reported.
+	Suspects plan.Suspects
 	// Trips lists the lines and plants that an agent of release 3 has taken back to shadow for the wave.
 	Trips []fleet.Scope
 	// Overruled lists the grounds of the pauses that a person has resumed from.

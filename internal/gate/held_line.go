@@ -9,8 +9,9 @@ import (
 
 // pooled returns the tallies with the unpooled lines left out of their plants'. It adds up the other lines anew, since a plant's
 // tally and a line's may be from different reports, and their difference would then hide other lines' parts.
-func (p *Pool) pooled(in Input) []*health.Tally {
-	apart := p.unpooled(in)
+func (p *Pool) pooled(in Input) []*health.Tally { return p.pooledWithout(in, p.unpooled(in)) }
+
+func (p *Pool) pooledWithout(in Input, apart map[fleet.Scope]bool) []*health.Tally {
 	all, sums := slices.Clone(p.tallies), map[health.Key]*health.Tally{}
 	for line := range apart {
 		for wave := range in.Wave {

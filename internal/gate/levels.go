@@ -23,6 +23,8 @@ var (
 	fleetLevel      = level{tolerated: 0.005, proof: math.Log(1 / 0.003), drops: 1, slack: 0.01, surge: 0.01}
 	plantLevel      = level{tolerated: 0.01, proof: math.Log(24 / 0.003), drops: stratumDrops, slack: 0.01, surge: 0.3}
 	lineLevel       = level{tolerated: 0.01, proof: math.Log(600 / 0.003), drops: stratumDrops, slack: 0.01, surge: 0.3}
+	variantLevel    = level{tolerated: 0.01, proof: math.Log(24 * 8 / 0.0005)}
+	nodeLevel       = level{lift: 0.2, slack: 0.01}
 	fleetClassLevel = level{tolerated: 0.1, proof: math.Log(10 / 0.0005), lift: 0.2, slack: 0.05}
 	plantClassLevel = level{tolerated: 0.1, proof: math.Log(24 * 10 / 0.0005), lift: 0.2, slack: 0.05}
 	lineClassLevel  = level{tolerated: 0.1, proof: math.Log(600 * 10 / 0.0005)}

@@ -38,17 +38,21 @@ func (o *outcome) count(t *health.Tally, n, runs int64) {
 	counts.Late += n * one(o.Late)
 	counts.PassedOver += n * one(o.PassedOver)
 	counts.OverCap += n * one(o.OverCap)
-	c := counts.Cells()[o.Kind]
+	if found := o.countIn(counts.Cells()[o.Kind], n, runs); o.Label == Defective && o.Class != "" && o.Kind < neither {
+		t.Class(o.Class).Cells()[o.Kind].Add(&found)
+	}
+}
+
+// countIn is count for the cell of its kind alone. It returns the defects that it has added.
+func (o *outcome) countIn(c *health.Cell, n, runs int64) (found health.Cell) {
 	c.Judged += n * one(o.Judged)
 	c.PartRuns += runs * one(o.Judged)
 	c.Labelled += n * one(o.Label != Unlabelled)
 	if o.Label != Defective {
-		return
+		return found
 	}
 	c.DefectRuns += runs
-	found := health.Cell{Defective: n * one(o.SecondLook != Good), Confirmed: n * one(o.SecondLook == Defective), Overturned: n * one(o.SecondLook == Good)}
+	found = health.Cell{Defective: n * one(o.SecondLook != Good), Confirmed: n * one(o.SecondLook == Defective), Overturned: n * one(o.SecondLook == Good)}
 	c.Add(&found)
-	if o.Class != "" && o.Kind < neither {
-		t.Class(o.Class).Cells()[o.Kind].Add(&found)
-	}
+	return found
 }

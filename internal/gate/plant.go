@@ -46,6 +46,7 @@ type plantView struct {
 	lab lab
 	// unwatched says that all of its lines are so.
 	unwatched bool
+	suspects  []suspect
 }
 
 type lineView struct {
@@ -53,6 +54,8 @@ type lineView struct {
 	// apart says that its counts may hold the line, but are not pooled.
 	apart  bool
 	slices []slice
+	// machines is in the order of the slices' ByMachine.
+	machines []Machine
 	// served is the last minute in which the new version gave a verdict there, and firstWave the first such wave.
 	served    int64
 	firstWave int
@@ -65,9 +68,9 @@ type lineView struct {
 	late bool
 }
 
-// Judge returns what the plant must do about a release on its own evidence. now is on the clock that dates the parts.
-func (w *Watch) Judge(r *Release, now time.Time) Verdict {
-	v := plantView{Release: r, watch: w, now: minuteOf(now), lag: w.leastLag(r)}
+// view reads the release's counts.
+func (w *Watch) view(r *Release, now time.Time) *plantView {
+	v := &plantView{Release: r, watch: w, now: minuteOf(now), lag: w.leastLag(r), lines: make([]lineView, 0, len(r.Lines))}
 	for _, terms := range r.Lines {
 		line := lineView{LineTerms: terms, apart: v.lag.Less(terms.Lag), slices: w.slices(r, terms)}
 		for i := range line.slices {
@@ -76,6 +79,9 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 			if !s.Shadow {
 				line.served, line.firstWave = max(line.served, s.From), min(cmp.Or(line.firstWave, s.Wave), s.Wave)
 			}
+		}
+		if len(line.slices) > 0 {
+			line.machines = w.lines[terms.ID].Machines
 		}
 		line.all.UsualGood = w.usualGood(terms.ID)
 		line.all.Add(&line.byShadow[0])
@@ -86,11 +92,12 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 			v.allowed = max(v.allowed, terms.AllowedLoss)
 		}
 	}
-	if r.Running != nil {
-		v.checkFloors(*r.Running)
-	}
-	v.checkLateLines()
-	if v.unwatched = !slices.ContainsFunc(r.Lines, func(line LineTerms) bool { return !line.Unwatched }); !v.unwatched {
+	return v
+}
+
+// leaveOutUnwatched drops the lines whose losses count against no version, and reads the lab's habits from the others.
+func (v *plantView) leaveOutUnwatched() {
+	if v.unwatched = !slices.ContainsFunc(v.Lines, func(line LineTerms) bool { return !line.Unwatched }); !v.unwatched {
 		v.endUnwatchedWaits()
 		v.lines = slices.DeleteFunc(v.lines, func(line lineView) bool { return line.Unwatched })
 	}
@@ -100,8 +107,19 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 		held.Add(&v.lines[i].byShadow[1].Counts)
 	}
 	v.lab = labOf(&served, &held)
+}
+
+// Judge returns what the plant must do about a release on its own evidence. now is on the clock that dates the parts.
+func (w *Watch) Judge(r *Release, now time.Time) Verdict {
+	v := w.view(r, now)
+	if r.Running != nil {
+		v.checkFloors(*r.Running)
+	}
+	v.checkLateLines()
+	v.leaveOutUnwatched()
+	v.suspects = v.findSuspects()
 	// A rollout begins with every scope held, so the sums since then may withdraw the version at any time.
-	v.seekProof(fleet.Scope(r.Plant), v.lab.leanAfter(false), func(line *lineView) health.Tally { return line.all })
+	v.seekProof(fleet.Scope(r.Plant), v.lab.leanAfter(false), nil)
 	for _, h := range r.Holds {
 		v.judgeHold(h)
 	}
@@ -125,61 +143,101 @@ func (v *plantView) pool(sumOf func(*lineView) health.Tally) health.Tally {
 	return plant
 }
 
-// seekProof withdraws the version if the sums of a line or of the plant, or of any line in it, prove a loss.
+// seekProof withdraws the version if the sums of a line or of the plant, or of any line or variant in it, prove a loss.
 // Where that may be the loss of a release that was missed, or lines rely on the version, it holds the scope, until somebody
-// has lifted such a hold.
-func (v *plantView) seekProof(scope fleet.Scope, lean float64, of func(*lineView) health.Tally) {
-	try := func(scope fleet.Scope, class string, l level, lag plan.Lag, s sum) {
-		s.lean = lean
-		switch w := showsLoss(l.tolerated, s); {
-		case w.odds < l.proof, v.unwatched, v.onlyFloors():
-		case !lag.Skips && !v.ReliedOn:
-			v.Withdraw = cmp.Or(v.Withdraw, provenLoss(scope, class, w.balance))
-		case answersOn(v.Lifted, scope, v.listed(class)).own == nil:
-			v.hold(alarm(scope, plan.GroundDoubtfulLoss, class))
+// has lifted such a hold. Where it may be one node's, it holds that node's line.
+func (v *plantView) seekProof(scope fleet.Scope, lean float64, counts sliceFilter) {
+	if v.unwatched || v.onlyFloors() {
+		return
+	}
+	try := func(scope fleet.Scope, class string, variant Machine, l level, lag plan.Lag, t *health.Tally) {
+		weigh := func(t *health.Tally) weighing {
+			s := sumOf(t)
+			if class != "" {
+				s = classSum(t, class)
+			}
+			// One line may have one careless inspector.
+			s.lean, s.onlyConfirmed = lean, scope != fleet.Scope(v.Plant)
+			return showsLoss(l.tolerated, s)
+		}
+		w := weigh(t)
+		if w.odds < l.proof {
+			return
+		}
+		wanted := func(m Machine) bool { return variant == Machine{} || variant.includes(m) }
+		switch node, alone := v.onlyNode(scope, t, counts, wanted, func(rest *health.Tally) bool { return weigh(rest).odds >= suspicion }); {
+		case alone:
+			v.holdOnce(node.charge(node.Node.Line()))
+		case lag.Skips || v.ReliedOn:
+			v.holdOnce(alarm(scope, plan.GroundDoubtfulLoss, class))
+		case v.Withdraw == nil:
+			v.Withdraw = provenLoss(scope, class, w.balance)
+			if variant != (Machine{}) {
+				v.Withdraw.Reason += ", " + plan.Suspect{Variant: variant.Variant}.Where()
+			}
 		}
 	}
 	for i := range v.lines {
 		if line := &v.lines[i]; scope.Covers(string(line.ID)) {
-			// One line may have one careless inspector.
-			s := sumOf(new(of(line)))
-			s.onlyConfirmed = true
-			try(fleet.Scope(line.ID), "", lineLevel.allowing(line.AllowedLoss), line.Lag, s)
+			try(fleet.Scope(line.ID), "", Machine{}, lineLevel.allowing(line.AllowedLoss), line.Lag, new(counts.sum(line)))
 		}
+	}
+	// A variant's alarm holds lines, so their holds' sums count for it.
+	for _, variant := range v.variants() {
+		own := v.pool(func(line *lineView) health.Tally { return line.partOf(counts, variant.includes) })
+		try(fleet.Scope(v.Plant), "", variant, variantLevel.allowing(v.allowed), v.lag, &own)
 	}
 	if scope.Kind() == "line" {
 		return
 	}
-	plant := v.pool(of)
-	try(fleet.Scope(v.Plant), "", plantLevel.allowing(v.allowed), v.lag, sumOf(&plant))
+	plant := v.pool(counts.sum)
+	try(fleet.Scope(v.Plant), "", Machine{}, plantLevel.allowing(v.allowed), v.lag, &plant)
 	for _, c := range plant.Classes {
-		try(fleet.Scope(v.Plant), c.Class, plantClassLevel.allowing(v.allowed), v.lag, classSum(&plant, c.Class))
+		try(fleet.Scope(v.Plant), c.Class, Machine{}, plantClassLevel.allowing(v.allowed), v.lag, &plant)
 	}
 }
 
-// since returns a line's sum of the parts that count.
-func since(counts func(*lineView, *slice) bool) func(*lineView) health.Tally {
-	return func(line *lineView) health.Tally {
-		t := health.Tally{UsualGood: line.all.UsualGood}
-		for i := range line.slices {
-			if s := &line.slices[i]; counts(line, s) {
-				s.addTo(&t, &s.Now)
-			}
-		}
-		return t
+// holdOnce holds a scope on a sum that stays as it is, unless somebody has lifted such a hold.
+func (v *plantView) holdOnce(c Charge) {
+	if answersOn(v.Lifted, c.Scope, v.listed(c.Class)).own == nil {
+		v.hold(c)
 	}
+}
+
+// sliceFilter says which of a line's parts count. With nil, all do.
+type sliceFilter func(*lineView, *slice) bool
+
+func (counts sliceFilter) sum(line *lineView) health.Tally {
+	if counts == nil {
+		return line.all
+	}
+	t := health.Tally{UsualGood: line.all.UsualGood}
+	for i := range line.slices {
+		if s := &line.slices[i]; counts(line, s) {
+			s.addTo(&t, &s.Now)
+		}
+	}
+	return t
 }
 
 // judgeHold reads a hold's sum. The parts that rang the alarm are not in it, so it is a fair sample.
 func (v *plantView) judgeHold(h plan.HoldRecord) {
-	recorded := func(_ *lineView, s *slice) bool { return h.Began != 0 && s.Now.Epoch >= h.Began }
+	recorded := sliceFilter(func(_ *lineView, s *slice) bool { return h.Began != 0 && s.Now.Epoch >= h.Began })
 	// A plant that is cut off gets no new epoch. It goes by when the old version took over.
-	v.seekProof(h.Scope, v.lab.leanAfter(h.Ground == plan.GroundDoubtfulLoss), since(func(line *lineView, s *slice) bool { return recorded(line, s) || s.Shadow && s.From >= line.served }))
-	if h.Began == 0 || h.Scope == fleet.Everything || !v.clears(h, since(recorded)) {
+	v.seekProof(h.Scope, v.lab.leanAfter(h.Ground == plan.GroundDoubtfulLoss), func(line *lineView, s *slice) bool { return recorded(line, s) || s.Shadow && s.From >= line.served })
+	if h.Began == 0 || h.Scope == fleet.Everything || !v.clears(h, recorded.sum) {
 		return
 	}
 	// The lift waits until those lines' own holds stand, so that they never serve in between.
-	unanswered := v.unanswered(h, since(recorded))
+	unanswered := v.unanswered(h, recorded.sum)
+	for i := range v.lines {
+		line := &v.lines[i]
+		if scope := fleet.Scope(line.ID); h.Scope == scope || h.Scope.Covers(string(scope)) && !v.hasHold(scope) {
+			if suspect, waits := v.uncleared(line, recorded); waits {
+				unanswered = append(unanswered, suspect.charge(line.ID))
+			}
+		}
+	}
 	for _, c := range unanswered {
 		v.hold(c)
 	}
@@ -256,10 +314,17 @@ func (v *plantView) checkFloors(c plan.Criteria) {
 			return
 		}
 		charge := *provenFault(scope, ground, w.balance)
-		if !v.ReliedOn {
+		speaks := func(rest *health.Tally) bool {
+			still, _ := (&record{Tally: *rest}).fault(c, level{proof: suspicion})
+			return withdraws(still)
+		}
+		switch node, alone := v.onlyNode(scope, &r.Tally, nil, anyMachine, speaks); {
+		case alone:
+			v.holdOnce(node.charge(node.Node.Line()))
+		case v.ReliedOn:
+			v.holdOnce(charge)
+		default:
 			v.Withdraw = cmp.Or(v.Withdraw, &charge)
-		} else if answersOn(v.Lifted, scope, "").own == nil {
-			v.hold(charge)
 		}
 	}
 	for i := range v.lines {
@@ -342,6 +407,7 @@ func (v *plantView) listen() {
 	if v.held(plant) || v.held(fleet.Everything) || v.unwatched {
 		return
 	}
+	v.holdSuspects()
 	var pooled []*lineView
 	whole := func(class string) (h history) {
 		for _, line := range pooled {

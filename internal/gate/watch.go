@@ -68,6 +68,8 @@ type lineWatch struct {
 	Trials map[Trial]*series
 	Pace   pace
 	Habit  habit
+	// Machines lists those that have compared a reject, in the order of the buckets' ByMachine.
+	Machines []Machine
 	// These are not saved. Losing them cuts a run, or a late second, in two.
 	defects, rejects [kinds]times
 	lateSeconds      times
@@ -91,8 +93,9 @@ type bucketKey struct {
 // bucket counts the parts of one stretch of time.
 type bucket struct {
 	// Now has all that has come. Its Epoch is the lowest of any of the parts.
-	Now   health.Tally
-	Views int64
+	Now       health.Tally
+	Views     int64
+	ByMachine []machineCounts
 	// Waiting has the changes that no report has taken yet. Their keys have only a stretch.
 	Waiting queues
 	// seconds has a minute's rejects by their second. It is not saved: the whole minute still counts after a restart.
@@ -246,6 +249,8 @@ func (w *Watch) update(before, after *Observation, n int64, inTurn bool) {
 	if inTurn {
 		p.noteRuns(before, after, &ofPart, &ofLabel)
 	}
+	p.countMachine(before.Machine, &ofPart.Before, &ofLabel.Before, -n, 0, 0)
+	p.countMachine(after.Machine, &ofPart.After, &ofLabel.After, n, ofPart.Runs, ofLabel.Runs)
 	p.count(part, &ofPart, &ofLabel)
 }
 
@@ -362,6 +367,9 @@ func (b *bucket) join(other *bucket) {
 	b.Now.Add(&other.Now)
 	b.Now.Epoch = min(b.Now.Epoch, other.Now.Epoch)
 	b.Views += other.Views
+	for i := range other.ByMachine {
+		b.ofMachine(i).add(&other.ByMachine[i])
+	}
 	if b.Waiting == nil {
 		b.Waiting = queues{}
 	}

@@ -47,6 +47,8 @@ type Agent struct {
 	Ended     []EndedAlarm   `json:"ended_alarms,omitempty"`
 	// Lifts lists the holds of the plant and its lines that their labels have cleared.
 	Lifts []plan.Hold `json:"lifts,omitempty"`
+	// Suspects lists the nodes and variants that alone show a loss.
+	Suspects plan.Suspects `json:"suspects,omitempty"`
 	// TotalsSerial rises with each change to the totals of labels that it may tell.
 	TotalsSerial uint64 `json:"totals_serial,omitempty"`
 	// Witness has HQ keep the nodes' starts.

@@ -48,6 +48,7 @@ func (s *site) withdrawnLocked() []plan.Version {
 
 // status needs a plan, as does any token.
 func (s *site) status() api.SiteStatus {
+	suspects := s.ledger.Suspects()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, memory := clock.Now(), s.rules.Memory()
@@ -62,6 +63,9 @@ func (s *site) status() api.SiteStatus {
 	view.Agents, view.Warnings = s.rules.Agents(now), slices.Concat(own, s.mqtt.Warnings())
 	view.Alarms = account.LineAlarms(watches.Alarms)
 	view.Holds = s.rules.Holds()
+	for i := range view.Holds {
+		view.Holds[i].Name(suspects)
+	}
 	view.Unstocked = account.Unstocked(s.plan.Plant, s.rules.Lacks())
 	for _, line := range s.rules.Account(now) {
 		line.Add(&view.Account, fleet.Everything)

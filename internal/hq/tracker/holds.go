@@ -90,6 +90,7 @@ func (t *Tracker) standingHolds(s *rollout.State, now time.Duration) (all []api.
 		if held.Version != h.Version {
 			row.Reason += fmt.Sprintf(" (the alarm rang for %s, which has the same files)", h.Version)
 		}
+		row.Name(t.suspects(held, h.Scope))
 		if nodes := t.ignoring(s, h); len(nodes) > 0 {
 			row.NeedsPerson = true
 			row.Reason += fmt.Sprintf("; but the hold is ignored on %s, whose verdicts are NOT marked: upgrade those nodes, or roll back", prose.Some(nodes))

@@ -159,6 +159,7 @@ func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Durat
 	in := w.gate.given
 	in.Lines = slices.Clone(in.Lines)
 	in.References, in.Age = w.references, w.age(r, now)
+	in.Suspects = t.suspects(r.Release, fleet.Everything)
 	var plants []fleet.PlantID
 	for i := range in.Lines {
 		line := &in.Lines[i]

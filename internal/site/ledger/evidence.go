@@ -51,7 +51,9 @@ type modelEvidence struct {
 	// told, totalled and judged say when its tallies, new totals and lifts were worked out.
 	told, totalled, judged look
 	tallies                []health.Tally
-	lifts                  []plan.Hold
+	// suspects is from the same look as tallies, so that HQ never has a node's loss without its name.
+	suspects plan.Suspects
+	lifts    []plan.Hold
 	// mayCap is from the same look as lifts.
 	mayCap map[fleet.LineID][]poll.Comparison
 }
@@ -134,9 +136,10 @@ func (e *evidence) tallies(m *fence.Memory, record gate.Totals) (all []health.Ta
 	for _, model := range e.names(m.Plan) {
 		watch := e.models[model]
 		if watch.due(&watch.told, model, m) {
-			watch.tallies = nil
+			watch.tallies, watch.suspects = nil, nil
 			for _, r := range e.toReport(m, model) {
 				watch.tallies = append(watch.tallies, slices.DeleteFunc(watch.Recorded(r.Release, record), r.omits)...)
+				watch.suspects = append(watch.suspects, listedSuspects(m.Plan, watch.Suspects(r.Release))...)
 			}
 		}
 		all = append(all, watch.tallies...)

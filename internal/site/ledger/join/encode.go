@@ -52,13 +52,13 @@ func (s *slot) encode() []byte {
 	for _, first := range s.earliest {
 		buf = appendNumbers(buf, first.at, first.judged-first.at)
 	}
-	if !more {
-		return buf
+	if more {
+		buf = appendList(appendList(buf, s.waiting, appendEntry), s.elsewhere, appendNumber)
+		buf = appendList(buf, s.bare, func(buf []byte, b bare) []byte {
+			return appendNumbers(appendEntry(buf, b.Entry), b.fit, int64(flags(b.several)))
+		})
 	}
-	buf = appendList(appendList(buf, s.waiting, appendEntry), s.elsewhere, appendNumber)
-	return appendList(buf, s.bare, func(buf []byte, b bare) []byte {
-		return appendNumbers(appendEntry(buf, b.Entry), b.fit, int64(flags(b.several)))
-	})
+	return s.appendMachines(buf)
 }
 
 func appendPart(buf []byte, p *Part) []byte {
@@ -155,6 +155,7 @@ func (v *view) decode(value []byte) *slot {
 	if bits&16 != 0 {
 		s.waiting, s.elsewhere, s.bare = readList(r, r.entry), readList(r, r.number), readList(r, r.bare)
 	}
+	r.machines(s, v.ID)
 	if r.short {
 		v.err = fmt.Errorf("%w: an entry of the index is cut short", durable.ErrDamaged)
 		return &slot{}

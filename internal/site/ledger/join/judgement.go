@@ -131,6 +131,7 @@ func (p Part) Observation(line fleet.LineID) gate.Observation {
 		Line: line, Trial: p.Trial, Epoch: p.epoch, Wave: p.wave, At: time.UnixMilli(p.byPlant()), Steady: p.at, Shadow: p.shadow,
 		Candidate: p.candidate, Baseline: p.baseline, Late: p.late, Failed: p.failed, BaselineLate: p.baselineLate, OverCap: p.overCap, Views: p.Views,
 	}
+	o.Machine = p.machine()
 	earliest := p.judged // of all views, since two agents may get them in different orders
 	for i := range p.verdicts {
 		earliest = min(earliest, p.verdicts[i].judged)

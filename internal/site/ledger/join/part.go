@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
 )
 
@@ -13,6 +14,8 @@ import (
 type verdict struct {
 	judgement
 	model fleet.ModelName
+	// machine is zero if release 5 has stored the verdict.
+	machine gate.Machine
 	// judged is its record's time in Unix milliseconds, by which a label names it. at is that time on the steady clock,
 	// and stepped how far the plant's clock was ahead of that when the record came.
 	judged, at, stepped int64
@@ -24,6 +27,9 @@ type verdict struct {
 // verdictOf takes a record of the block. behind is how far the node's clock was behind the plant's.
 func (l *Line) verdictOf(r *part.Record, behind time.Duration) verdict {
 	v := verdict{judgement: judgementOf(r), model: r.Model, judged: r.Time.UnixMilli(), stepped: l.Stepped.Milliseconds()}
+	if v.hasMachine() {
+		v.machine = gate.Machine{Node: l.Block.Node, Variant: r.CandidateVariant()}
+	}
 	v.at = r.Time.Add(behind).UnixMilli() - v.stepped
 	if block := &l.Block; block.Uptime != 0 {
 		v.run, v.uptime = part.Run(block.Boot), int64((block.Uptime-block.Sealed.Sub(r.Time))/time.Second)
