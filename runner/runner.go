@@ -25,6 +25,8 @@ const (
 	Socket = 3
 	// EnvCandidate is set to 1 in a runner's environment while its version is on trial, for runners that make no Objection.
 	EnvCandidate = "KESTREL_CANDIDATE"
+	// EnvBundled is set to 1 for a runner that has come in the model's folder. It should then use no library of the host's in place of its own.
+	EnvBundled = "KESTREL_BUNDLED"
 	// NumberSize is the length of the number that starts each part's frame and its reply, once a runner has agreed to that.
 	NumberSize = 8
 	// MaxFrame is the most bytes in a frame, besides that number.

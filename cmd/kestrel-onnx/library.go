@@ -30,6 +30,10 @@ func openLibrary(logging ort.EnvironmentOption) (string, error) {
 	if filepath.Base(beside) == "bin" {
 		dirs = slices.Insert(dirs, 1, filepath.Join(beside, "../lib"))
 	}
+	bundled := os.Getenv(runner.EnvBundled) == "1"
+	if bundled {
+		dirs = dirs[:1]
+	}
 	for _, dir := range dirs {
 		for _, name := range names {
 			// A link is followed first, since the library looks for its own dependencies beside the path that opened it.
@@ -40,6 +44,9 @@ func openLibrary(logging ort.EnvironmentOption) (string, error) {
 				return path, nil
 			}
 		}
+	}
+	if bundled {
+		return "", fmt.Errorf("this runner has come with a model, and lacks its %s: put that beside it, and publish a new version", names[0])
 	}
 	if err := open(names[0], logging); err != nil {
 		return "", fmt.Errorf("found no ONNX Runtime of 1.24 or later: put %s in %s or the system's library path (%w)",

@@ -155,6 +155,8 @@ type Model struct {
 	Withdrawn bool  `json:"withdrawn"`
 	// GoodOn is the number of lines whose newest good version it is.
 	GoodOn int `json:"good_on_lines"`
+	// Runner names the one that it brings.
+	Runner string `json:"runner,omitempty"`
 	// Held has the alarms on its files that nobody has lifted. They outlast a rollout, and hold the next.
 	Held []Obstacle `json:"held,omitempty"`
 }

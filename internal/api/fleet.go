@@ -15,7 +15,10 @@ type AppliedFleet struct {
 type NodeDetail struct {
 	NodeStatus
 	Build   health.Build   `json:"build,omitempty"`
+	Arch    health.Arch    `json:"arch,omitempty"`
 	Runners health.Runners `json:"runners,omitempty"`
+	// Runner is the one that its serving version brings, or empty for the host's.
+	Runner string `json:"runner,omitempty"`
 	// RunnerVersion is the ONNX Runtime of the node's latest load.
 	RunnerVersion string `json:"runner_version,omitempty"`
 	health.Usage

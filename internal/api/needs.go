@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -16,6 +17,8 @@ type ModelNeeds struct {
 	Tags fleet.TagFilter `json:"tags,omitempty"`
 	// Runner is what a node must have among its health.Runners, such as "onnx/cuda". A simulated model needs none.
 	Runner string `json:"runner,omitempty"`
+	// Bundled is the runner that the model brings instead.
+	Bundled BundledRunner `json:"bundled,omitzero"`
 	// JPEGHelper is set if a node needs kestrel-jpeg to give the model a JPEG.
 	JPEGHelper bool `json:"jpeg_helper,omitempty"`
 	// UnnamedDecoder is set if the model takes pictures, and its file names no decoder.
@@ -23,13 +26,38 @@ type ModelNeeds struct {
 	// FolderDigests has the digest that each release's command gives the model's folder, if publishing has recorded a
 	// decoder in it. Versions with these digests differ only in that.
 	FolderDigests []plan.Digest `json:"folder_digests,omitempty"`
-	// Weights is the hash of the model's largest file besides model.json. The leader adds it to earlier records.
+	// Weights is the hash of the model's largest file besides model.json and its runner. The leader adds it to earlier records.
 	Weights plan.Digest `json:"weights,omitzero"`
 	// Thresholds lists the plants and lines that have a threshold of their own.
 	Thresholds []fleet.Scope `json:"thresholds,omitempty"`
 	// Revivals lists the lines whose one threshold for all classes turns on a class that their plant has set to never.
 	Revivals []fleet.LineID `json:"revivals,omitempty"`
 	Tuning   Tuning         `json:"tuning,omitzero"`
+}
+
+// VariantNeeds is what runs a model on some of the nodes. Its fields are those of ModelNeeds.
+type VariantNeeds struct {
+	Weights plan.Digest   `json:"weights,omitzero"`
+	Runner  string        `json:"runner,omitempty"`
+	Bundled BundledRunner `json:"bundled,omitzero"`
+}
+
+// Each returns the ways in which the model is run.
+func (n ModelNeeds) Each() []VariantNeeds {
+	return []VariantNeeds{{Weights: n.Weights, Runner: n.Runner, Bundled: n.Bundled}}
+}
+
+// Brings reports whether the model has the runner with that digest in its folder.
+func (n ModelNeeds) Brings(runner plan.Digest) bool {
+	return slices.ContainsFunc(n.Each(), func(v VariantNeeds) bool { return v.Bundled.Digest == runner })
+}
+
+// Level returns the build.Level that a machine needs to take the model.
+func (n ModelNeeds) Level() int {
+	if n.Bundled.Exists() {
+		return 1
+	}
+	return 0
 }
 
 // Tuning tells where two versions that differ only in their thresholds can give different verdicts.

@@ -104,6 +104,9 @@ func (a *app) modelShowCommand() *cobra.Command {
 				if m.Name != "" {
 					rows = append(rows, cells("Model", m.Name.String()))
 				}
+				if m.Runner != "" {
+					rows = append(rows, cells("Runner", m.Runner))
+				}
 				if m.From != "" {
 					rows = append(rows, cells("Files of", string(m.From)))
 				}

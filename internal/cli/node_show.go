@@ -50,6 +50,9 @@ func drawNode(p *page, n api.NodeDetail) {
 		return []span{faint.of("%s", name), value}
 	}
 	runners := cmp.Or(string(n.Runners), "none")
+	if n.Runner != "" {
+		runners = n.Runner + ", which its version brings; installed: " + runners
+	}
 	if n.RunnerVersion != "" {
 		runners += "; the latest load used " + n.RunnerVersion
 	}
@@ -58,6 +61,7 @@ func drawNode(p *page, n api.NodeDetail) {
 		row("Disk", n.Disk.Size > 0, plain.of("%s free of %s", words.Size(n.Disk.Free), words.Size(n.Disk.Size))),
 		row("Processor", n.Processor.Cores > 0, plain.of("%s, %d%% busy", prose.Count(n.Processor.Cores, "core"), n.Processor.BusyPercent)),
 		row("Build", n.Build != "", plain.of("%s", n.Build)),
+		row("Arch", n.Arch != "", plain.of("%s", n.Arch)),
 		row("Runners", n.Build != "", plain.of("%s", runners)),
 	})
 	if n.Failure.Version == "" {

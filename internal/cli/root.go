@@ -74,7 +74,7 @@ Exit status: 0 done, 1 failed or refused, 2 bad usage or input, 3 timed out or o
 	root.SetVersionTemplate("kestrel {{.Version}}\n")
 	root.PersistentFlags().VarP(&a.output, "output", "o", "how to print results: text or json")
 	root.PersistentFlags().StringVar(&a.configPath, "config", "", "configuration `file` (default $KESTREL_CONFIG)")
-	addGroup(root, "At HQ:", a.statusCommand(), a.rollbackCommand(), a.rolloutCommand(), a.modelCommand(), a.fleetCommand(),
+	addGroup(root, "At HQ:", a.statusCommand(), a.rollbackCommand(), a.rolloutCommand(), a.modelCommand(), a.runnerCommand(), a.fleetCommand(),
 		a.historyCommand(), a.qualityCommand(), a.webCommand(), a.loginCommand(), a.logoutCommand(), a.tokenCommand(), a.machineCommand(), a.webhookCommand())
 	addGroup(root, "In a plant:", a.plantCommand())
 	addGroup(root, "On a machine:", a.hqCommand(), a.siteCommand(), a.nodeCommand(), a.doctorCommand())

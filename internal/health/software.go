@@ -41,3 +41,15 @@ func (r Runners) Valid() bool { return len(r) <= MaxRunners && runnerNames.Match
 func (r Runners) Has(runner string) bool {
 	return slices.Contains(strings.Split(string(r), ","), runner)
 }
+
+// Arch is a node's system and processor, as a runner's folder names them.
+type Arch string
+
+// Those for which a model can bring a runner.
+const (
+	LinuxAMD64 Arch = "linux-amd64"
+	LinuxARM64 Arch = "linux-arm64"
+)
+
+// Archs lists them. No other leaves a plant.
+var Archs = []Arch{LinuxAMD64, LinuxARM64}

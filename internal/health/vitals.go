@@ -12,6 +12,7 @@ type Vitals struct {
 	// Boot is that of the node's reports. Seq orders the vitals within it.
 	Boot uint64 `json:"boot"`
 	Seq  uint64 `json:"seq"`
+	Arch Arch   `json:"arch,omitempty"`
 	Usage
 	Failure Failure `json:"failure,omitzero"`
 	// RunnerVersion is what kestrel-onnx said that it is, at its latest load. Another runner's word stays in the plant.

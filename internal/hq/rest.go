@@ -104,6 +104,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	r.viewCalls()
 	r.qualityCalls()
 	r.modelCalls()
+	r.runnerCalls()
 	r.rolloutCalls()
 	r.approvalCalls()
 	r.freezeCalls()

@@ -3,6 +3,7 @@ package modelstore
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -137,6 +138,8 @@ func (d folder) prepare(m *manifest) error {
 				return err
 			}
 			return fs.SkipDir
+		case !info.IsDir() && info.Mode()&0o100 != 0:
+			return replaceByCopy(d.file(name), layout[name])
 		case !info.IsDir() && info.Size() > layout[name]:
 			return os.Truncate(d.file(name), layout[name])
 		}
@@ -151,6 +154,25 @@ func (d folder) prepare(m *manifest) error {
 		}
 	}
 	return nil
+}
+
+// replaceByCopy leaves a runner's file to the process that may be running it, which no write may reach. What a failed copy
+// lacks is fetched again.
+func replaceByCopy(path string, size int64) error {
+	old, err := os.Open(path)
+	if err != nil {
+		return os.Remove(path)
+	}
+	defer old.Close()
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	copied, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, _ = io.CopyN(copied, old, size)
+	return copied.Close()
 }
 
 func create(path string) error {

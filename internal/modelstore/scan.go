@@ -168,14 +168,3 @@ func readFile(dir string, f file, read func(io.Reader) error) error {
 	}
 	return err
 }
-
-// Weights returns the hash of the largest file besides model.json, or zero if there is none.
-func (u *Upload) Weights() plan.Digest {
-	var largest file
-	for _, f := range u.m.files {
-		if f.Path != "model.json" && f.Size > largest.Size {
-			largest = f
-		}
-	}
-	return largest.Hash
-}

@@ -124,11 +124,17 @@ func (n *node) runnerOf(item plan.Item) string {
 
 // loadAndVerify checks the files after the runner has read them, since a check before would not show what it read.
 // No repair can come between the two: the step that orders one also ends the load.
+// A runner among the files is checked beforehand too, since damaged code can do anything.
 func (n *node) loadAndVerify(ctx context.Context, load swap.Load) (runtime.Model, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	if !n.waitForMemory(ctx) {
 		return nil, ctx.Err()
+	}
+	if runtime.BringsRunner(n.Store.Dir(load.Model.Digest)) {
+		if err := n.Store.Verify(ctx, load.Model); err != nil {
+			return nil, err
+		}
 	}
 	start := runtime.Load
 	if load.Candidate {

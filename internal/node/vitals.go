@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"kestrel/internal/health"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/nodelog"
@@ -45,6 +46,7 @@ func (v *vitals) change(change func(*health.Vitals)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	change(&v.said)
+	v.said.Arch = runtime.ThisArch
 	v.said.Seq++
 }
 

@@ -33,6 +33,7 @@ type Patch struct {
 	trust.Records
 	Fleet    *fleet.File                      `json:"fleet,omitempty"`
 	Models   map[plan.Version]api.ModelRecord `json:"models,omitempty"`
+	Runners  Runners                          `json:"runners,omitempty"`
 	Good     []GoodLines                      `json:"good,omitempty"`
 	Rollouts map[plan.Version]*Rollout        `json:"rollouts,omitempty"`
 	// A nil value in Targets deletes its key.
@@ -158,6 +159,7 @@ func (s *State) assign(p Patch) {
 	s.Rejoined = overlay(s.Rejoined, p.Rejoined)
 	s.Namesakes = overlay(s.Namesakes, p.Namesakes)
 	s.Models = overlay(s.Models, p.Models)
+	s.Runners = overlay(s.Runners, p.Runners)
 	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
 	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)
 	s.Left = overlay(s.Left, p.Left)

@@ -23,6 +23,7 @@ func (d *draft) buryGuards(dead *State) {
 		d.put(Patch{Freeze: freeze})
 		d.detail("the freeze still holds")
 	}
+	keepForbidden(d, dead)
 	switches := func(e *api.Entry) bool { return e.SwitchesTwoPeople }
 	if stands(switches, switches) {
 		d.keepTwoPeople(dead)

@@ -109,6 +109,12 @@ func (d *draft) publish(m api.ModelRecord) error {
 		return err
 	}
 	old, known := d.Models[v]
+	// A version that HQ has lost the files of is not new, and lines may need it as their fallback.
+	if !known {
+		if err := d.Runners.admit(m); err != nil {
+			return err
+		}
+	}
 	switch {
 	case known && old.Digest != m.Digest:
 		return BadInput("%s already names other files, and a version never changes: choose a new name", v)
@@ -128,6 +134,7 @@ func (d *draft) publish(m api.ModelRecord) error {
 	case known && (old.Model != m.Model || old.Proven && !maps.EqualFunc(old.Needs.Tags, m.Needs.Tags, slices.Equal)):
 		d.raise() // plans may name it, and its chunks are now cut differently, or its tags show it to be a former product's
 	}
+	d.needLevel(m.Needs.Level(), "a version with a runner or variants")
 	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
 	m.Proven, m.Stopgap = old.Proven, old.Stopgap
 	if m.Generation = max(1, d.Files(v).Generation); m.From != "" && old.From == "" && !d.IsWithdrawn(v) {

@@ -143,6 +143,7 @@ func (d *draft) pauseAll(what string) {
 func (d *draft) keepGuards(replaced *State) {
 	d.put(Patch{Freeze: cmp.Or(replaced.Frozen(), d.Freeze)})
 	d.keepTwoPeople(replaced)
+	keepForbidden(d, replaced)
 }
 
 // Enrolled returns the plants of the fleet that have an agent with a key in force, and a node outside maintenance.

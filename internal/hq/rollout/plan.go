@@ -69,6 +69,7 @@ func (s *State) planWith(id fleet.PlantID, tokens, atHQ trust.PlantTokens) *plan
 	}
 	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
 		p.FirstGood = append(p.FirstGood, s.firstGood(v))
+		describeFiles(s, p, v)
 		if s.Models[v].Deleted {
 			p.Deleted = append(p.Deleted, v)
 		}

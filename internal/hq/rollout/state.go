@@ -27,7 +27,8 @@ type State struct {
 	// Level is the build.Level that every replica must have. It never falls.
 	Level int `json:"level,omitempty"`
 	// Models has every version ever published, so that no name comes to mean other bytes.
-	Models map[plan.Version]api.ModelRecord `json:"models"`
+	Models  map[plan.Version]api.ModelRecord `json:"models"`
+	Runners Runners                          `json:"runners,omitempty"`
 	// Good lists each track's releases, newest first. A rollback leaves it alone, which keeps that
 	// change small; Releases leaves out what is withdrawn.
 	Good ByTrack[[]plan.Release] `json:"good"`

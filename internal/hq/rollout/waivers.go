@@ -24,6 +24,8 @@ type Ask struct {
 	// Lines covers those that are to get the version with no rollout, and Fleet is the hash of their fleet file.
 	Lines []fleet.Scope `json:",omitempty"`
 	Fleet plan.Digest   `json:",omitzero"`
+	// Runner identifies an allowance of a runner.
+	Runner plan.Digest `json:",omitzero"`
 	// routine marks an approval that waives nothing.
 	routine bool
 }
@@ -123,6 +125,9 @@ func (s *State) AskFor(req Request) (Request, bool) {
 
 func (w Ask) decide(d *draft) error { //nolint:unparam // Command needs the result
 	d.say(api.ActionNote, w.Version, "the rollout of %s waits for a second person to %s", w.Version, w.What)
+	if w.Version == "" {
+		d.say(api.ActionNote, "", "a second person must %s", w.What)
+	}
 	if len(w.Lines) > 0 {
 		d.say(api.ActionNote, w.Version, "for %s, a second person must %s", prose.Some(w.Lines), w.What)
 	}

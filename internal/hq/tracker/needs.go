@@ -54,7 +54,7 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 // version that comes without a rollout: to lines that have none, or in a rollback, which nothing may hold up.
 func (t *Tracker) cannotRun(s *rollout.State, v plan.Version, roster *fleet.File, chosen func(fleet.LineID) bool) []string {
 	needs := s.Models[v].Needs
-	if needs.Runner == "" && !needs.JPEGHelper {
+	if needs.Runner == "" && !needs.JPEGHelper && needs.Level() == 0 {
 		return nil
 	}
 	reported, unheard := t.nodesOn(roster, func(line fleet.Line) bool {
@@ -113,8 +113,57 @@ func (t *Tracker) checkPrograms(unmet *Unmet, v plan.Version, needs api.ModelNee
 	if needs.Runner != "" {
 		t.checkRunner(unmet, v, needs.Runner, reported, otherwise)
 	}
+	if needs.Bundled.Exists() {
+		t.checkArchs(unmet, v, needs.Bundled, reported, otherwise)
+	}
 	if needs.JPEGHelper {
 		t.checkJPEG(unmet, v, reported, otherwise)
+	}
+	unmet.Refusal = cmp.Or(t.checkLevels(v, needs, reported, otherwise), unmet.Refusal)
+}
+
+// checkLevels refuses a version that an earlier release's node would fail to load, or whose files its agent would not fetch.
+func (t *Tracker) checkLevels(v plan.Version, needs api.ModelNeeds, nodes []fleet.NodeID, otherwise string) error {
+	var old []string
+	for i, id := range nodes {
+		if i == 0 || id.Plant() != nodes[i-1].Plant() {
+			for _, g := range t.plant(id.Plant()).agents {
+				if g.Level < needs.Level() {
+					old = append(old, fmt.Sprint(id.Plant(), "/site/", g.number))
+				}
+			}
+		}
+		if t.node(id).Level < needs.Level() {
+			old = append(old, string(id))
+		}
+	}
+	if len(old) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has a runner or variants, which need release 6, and an earlier one runs on %s: upgrade there first%s",
+		rollout.ErrRefused, v, prose.Some(old), otherwise)
+}
+
+// TooOldForInitial is checkLevels for the lines to which a fleet file gives their first version.
+func (t *Tracker) TooOldForInitial(s *rollout.State, c rollout.ApplyFleet) (err error) {
+	for _, v := range c.AllInitials() {
+		needs := s.Models[v].Needs
+		reported, _ := t.nodesOn(c.File, func(line fleet.Line) bool {
+			return needs.Level() > 0 && needs.Tags.Fits(line.Tags) && line.Lists(s.NameOf(v)) && len(s.Releases(s.NameOf(v).On(line.ID))) == 0
+		})
+		err = cmp.Or(err, t.checkLevels(v, needs, reported, ""))
+	}
+	return err
+}
+
+// checkArchs only warns, as checkRunner does.
+func (t *Tracker) checkArchs(unmet *Unmet, v plan.Version, runner api.BundledRunner, nodes []fleet.NodeID, otherwise string) {
+	for _, arch := range health.Archs {
+		lacking := slices.DeleteFunc(slices.Clone(nodes), func(id fleet.NodeID) bool { return t.node(id).vitals.Arch != arch })
+		if len(lacking) > 0 && !slices.Contains(runner.Archs, arch) {
+			unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("%s cannot run on %s, since its runner has no program for %s: publish it with one that has%s",
+				v, prose.List(lacking, maxLinesNamed), arch, otherwise))
+		}
 	}
 }
 

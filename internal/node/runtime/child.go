@@ -39,13 +39,13 @@ type child struct {
 }
 
 func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
-	program, err := supervisor.Find(s.runtime)
+	command, err := s.command(dir)
 	if err != nil {
 		return nil, err
 	}
-	command, e := supervisor.Command{Program: program, Dir: dir, OneSize: true, Expendable: true}, s.on(node)
+	e := s.on(node)
 	if candidate {
-		command.Env = []string{runner.EnvCandidate + "=1"}
+		command.Env = append(command.Env, runner.EnvCandidate+"=1")
 	}
 	c, err := startChild(ctx, command, e)
 	if err != nil && e.order.Protocol != runner.Protocol && s.fitsFirstProtocol() && ctx.Err() == nil {

@@ -21,6 +21,8 @@ import (
 type childSpec struct {
 	runtime string
 	file    string
+	// bundled is the folder of the model's own runner, or empty for the host's.
+	bundled string
 	inputs  []input
 	output  output
 	// returned names the outputs that stations get.
@@ -49,13 +51,13 @@ func validRuntime(name string) bool {
 }
 
 func readChild(root yamlfile.Value, runtime string, text []byte) *childSpec {
-	f := root.Fields("runtime", "file", "decoder", "input", "inputs", "output", "return", "overrides", "tags", "random", "options")
+	f := root.Fields("runtime", "runner", "file", "decoder", "input", "inputs", "output", "return", "overrides", "tags", "random", "options")
 	s := &childSpec{runtime: runtime, text: text, fields: f}
 	s.file = f["file"].Required().Text("")
 	if !filepath.IsLocal(s.file) || strings.Contains(s.file, `\`) {
 		f["file"].Failf(`file must be the path of a file within the model's folder, such as "model.onnx"`)
 	}
-	s.file = filepath.Clean(s.file)
+	s.file, s.bundled = filepath.Clean(s.file), readRunnerFolder(f["runner"])
 	s.inputs = readInputs(f["input"], f["inputs"])
 	s.readDecoder(f["decoder"])
 	s.output = readOutput(f["output"].Required())
@@ -129,10 +131,18 @@ func (s *childSpec) readOptions(v yamlfile.Value) {
 	}
 }
 
-func (s *childSpec) kind() RunnerKind { return RunnerKind(path.Join(s.runtime, s.provider)) }
+// program names what runs the model, as in health.Runners.
+func (s *childSpec) program() string { return path.Join(s.runtime, s.provider) }
+
+func (s *childSpec) kind() RunnerKind {
+	if s.bundled != "" {
+		return RunnerKind(s.program() + "/bundled")
+	}
+	return RunnerKind(s.program())
+}
 
 func (s *childSpec) needs() api.ModelNeeds {
-	needs := api.ModelNeeds{Tags: s.tags, Runner: path.Join(s.runtime, s.provider)}
+	needs := api.ModelNeeds{Tags: s.tags}
 	needs.JPEGHelper = s.takesPictures()
 	needs.UnnamedDecoder = s.lacksDecoder()
 	for _, o := range s.overrides {
@@ -164,10 +174,12 @@ func (s *childSpec) files(dir string) ([]string, error) {
 	if err := checkPointerFile(filepath.Join(dir, s.file)); err != nil {
 		return nil, err
 	}
-	if s.runtime == onnx {
-		return s.checkONNX(dir)
+	files, err := s.runnerFiles(dir)
+	if err != nil || s.runtime != onnx {
+		return append(files, s.file), err
 	}
-	return []string{s.file}, nil
+	own, err := s.checkONNX(dir)
+	return append(files, own...), err
 }
 
 // stationInputs describes what a station sends.

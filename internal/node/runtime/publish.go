@@ -41,12 +41,31 @@ func Needs(files *modelstore.Upload) (api.ModelNeeds, error) {
 		return api.ModelNeeds{}, err
 	}
 	needs := s.spec.needs()
-	needs.Weights = files.Weights()
+	own, err := runNeeds(files, s.spec)
+	if err != nil {
+		return needs, err
+	}
+	needs.Weights, needs.Runner, needs.Bundled = own.Weights, own.Runner, own.Bundled
 	if child, ok := s.spec.(*childSpec); ok {
 		if needs.Tuning, err = tuningOf(files, child); err != nil {
 			return needs, err
 		}
 		needs.FolderDigests, err = folderDigests(files, child.text)
+	}
+	return needs, err
+}
+
+// runNeeds says what runs the files.
+func runNeeds(files *modelstore.Upload, s spec) (needs api.VariantNeeds, err error) {
+	needs.Weights = files.Weights()
+	switch child, ok := s.(*childSpec); {
+	case !ok:
+	case child.bundled == "":
+		needs.Runner = child.program()
+	default:
+		if needs.Bundled.Archs, err = archsOf(filepath.Join(files.Dir(), child.bundled), child.runtime); err == nil {
+			needs.Bundled.Digest, err = files.FolderDigest(child.bundled)
+		}
 	}
 	return needs, err
 }

@@ -17,7 +17,7 @@ type RunnerKind string
 
 // KindOf returns the kind of the model in dir, or "" if its model.json cannot be read.
 func KindOf(dir string) RunnerKind {
-	s, _ := readSpec(filepath.Join(dir, SpecFile))
+	s, _ := readToRun(dir)
 	if child, ok := s.(*childSpec); ok {
 		return child.kind()
 	}

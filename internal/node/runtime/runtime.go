@@ -133,6 +133,9 @@ func LoadCandidate(ctx context.Context, dir string, node fleet.NodeID) (Model, e
 	return model, err
 }
 
+// readToRun reads what a node runs of the model in dir.
+func readToRun(dir string) (spec, error) { return readSpec(filepath.Join(dir, SpecFile)) }
+
 func loadAs(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
 	type result struct {
 		model Model
@@ -143,7 +146,7 @@ func loadAs(ctx context.Context, dir string, node fleet.NodeID, candidate bool) 
 	go func() {
 		var r result
 		var s spec
-		if s, r.err = readSpec(filepath.Join(dir, SpecFile)); r.err == nil {
+		if s, r.err = readToRun(dir); r.err == nil {
 			r.model, r.err = s.load(ctx, dir, node, candidate)
 		}
 		select {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 
 	"kestrel/internal/health"
 )
@@ -10,6 +11,9 @@ import (
 func (a *Agent) addVitals(e *Exchange, n *node) {
 	v := health.Vitals{ID: n.said.Report.ID, Boot: n.said.Report.Boot, Seq: n.vitals.Seq, Usage: n.vitals.Usage}
 	v.RunnerVersion = fmt.Sprintf("%.*s", health.MaxRunnerVersion, n.vitals.RunnerVersion)
+	if slices.Contains(health.Archs, n.vitals.Arch) {
+		v.Arch = n.vitals.Arch
+	}
 	if f := n.vitals.Failure; a.known(f.Version) != "" {
 		v.Failure = health.Failure{Version: f.Version, Words: fmt.Sprintf("%.*s", health.MaxFailureWords, f.Words), TooSlow: f.TooSlow}
 	}
