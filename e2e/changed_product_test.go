@@ -32,3 +32,34 @@ func TestAWaveGoesOnWithoutALineThatHasChangedProduct(t *testing.T) {
 	r.advance("shaft-2")
 	r.awaitRollout("shaft-2", api.Done, 2)
 }
+
+func TestALinesNodesPrepareAProductBetweenThem(t *testing.T) {
+	if inVirtualTime(t, TestALinesNodesPrepareAProductBetweenThem) {
+		return
+	}
+	r := up(t, setup{fleet: onePlant, traffic: noLabels})
+	must(t, r.cameras.stop())
+	const cell = "plants: [{id: p01, lines: [{id: l01, nodes: 2, slots: 3, models: [top, bore, shaft, hub]}]}]\n"
+	apply := []string{"fleet", "apply", r.file("cell.yaml", r.fleetText(cell)), "--retire", "*"}
+	for _, name := range []string{"top", "bore", "shaft", "hub"} {
+		r.publishProduct(name, 1, 1)
+		apply = append(apply, "--initial", name+"-1")
+	}
+	r.run(apply...)
+	top, bore := r.produce("p01/l01", 2, "top"), r.produce("p01/l01", 2, "bore")
+	r.await(top.judgedBy("top-1"))
+	r.await(bore.judgedBy("bore-1"))
+	time.Sleep(5 * time.Second)
+
+	r.inPlant("p01", 0, "prepare", "l01", "shaft", "hub").says("is ready", "p01/l01/n1 leaves", "p01/l01/n2 leaves")
+	r.awaitWhole()
+	top.stop()
+	bore.stop()
+	shaft, hub := r.produce("p01/l01", 2, "shaft"), r.produce("p01/l01", 2, "hub")
+	time.Sleep(10 * time.Second)
+	shaft.stop()
+	hub.stop()
+	if shaft.refused+hub.refused > 0 {
+		t.Errorf("%d shafts and %d hubs had no verdict", shaft.refused, hub.refused)
+	}
+}

@@ -16,9 +16,7 @@ import (
 type producer struct {
 	stop func()
 
-	mu sync.Mutex
-	// first is when it had its first verdict, and last is its latest.
-	first    time.Duration
+	mu       sync.Mutex
 	last     oip.Verdict
 	refused  int
 	verdicts []oip.Verdict
@@ -54,9 +52,6 @@ func (p *producer) note(v oip.Verdict, err error) {
 	if err != nil {
 		p.refused++
 		return
-	}
-	if p.first == 0 {
-		p.first = clock.Now()
 	}
 	p.last, p.verdicts = v, append(p.verdicts, v)
 }

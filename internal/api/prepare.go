@@ -15,7 +15,7 @@ type Prepare struct {
 
 // Preparation is how far the line's nodes have come.
 type Preparation struct {
-	// Ready says that every node that answers has all the names loaded.
+	// Ready says that every node that answers has all the names loaded, but for those in its OnLineMates.
 	Ready bool           `json:"ready"`
 	Nodes []PreparedNode `json:"nodes"`
 }
@@ -27,6 +27,8 @@ type PreparedNode struct {
 	Reason string       `json:"reason,omitempty"`
 	// Displaced lists the other announced names for which the node has no slot now.
 	Displaced []fleet.ModelName `json:"displaced,omitempty"`
+	// OnLineMates lists the names for which it has no slot until the last product stops, and a line mate has.
+	OnLineMates []fleet.ModelName `json:"on_line_mates,omitempty"`
 }
 
 // PrepareState says whether a node has the names loaded.

@@ -78,6 +78,9 @@ func drawPreparation(p *page, request api.Prepare, result api.Preparation) {
 		} else if n.Reason != "" {
 			p.line(wary.of("%s: %s.", n.ID, n.Reason))
 		}
+		if len(n.OnLineMates) > 0 {
+			p.line(wary.of("%s leaves %s to its line mates until the last product has stopped, for want of slots.", n.ID, prose.Some(fleet.Spell(n.OnLineMates))))
+		}
 		if len(n.Displaced) > 0 {
 			p.line(wary.of("%s has no slot left for the other announcement of %s.", n.ID, prose.Some(fleet.Spell(n.Displaced))))
 		}

@@ -25,7 +25,7 @@ func (w wholePort) Load(ctx context.Context, name string) error {
 	}
 	w.update(func(now time.Duration) { w.rules.Prepare(now, model) })
 	for ctx.Err() == nil {
-		switch p := w.awaitPrepared(ctx, model); p.State {
+		switch p := w.awaitPrepared(ctx, onThisNode, model); p.State {
 		case api.PrepareReady:
 			return nil
 		case api.PrepareRefused:
@@ -46,11 +46,11 @@ func (n *node) servePrepare(ctx context.Context, _ pki.Name, p poll.Prepare) (ap
 		asked = p.Announcements[p.Asked]
 		n.update(func(now time.Duration) { n.rules.Announce(now, p.Announcements, asked.Ref()) })
 	case len(p.Check) > 0:
-		return n.prepared(p.Check), nil
+		return n.prepared(onTheLine, p.Check), nil
 	default:
 		n.update(func(now time.Duration) { asked = n.rules.PrepareProduct(now, p.ID, p.Models) })
 	}
-	answer := n.awaitPrepared(ctx, asked.Models...)
+	answer := n.awaitPrepared(ctx, onTheLine, asked.Models...)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if answer.State == api.PrepareRefused && n.rules.Replaced(asked) {
@@ -59,18 +59,31 @@ func (n *node) servePrepare(ctx context.Context, _ pki.Name, p poll.Prepare) (ap
 	return answer, nil
 }
 
-// awaitPrepared returns once the node serves all the names, and otherwise says after poll.PrepareWait how far it has come.
-func (n *node) awaitPrepared(ctx context.Context, models ...fleet.ModelName) api.PreparedNode {
+// reach says where a name must be loaded for the node to call it ready.
+type reach int
+
+const (
+	onThisNode reach = iota
+	// onTheLine lets a line mate have a name for which this node has no slot.
+	onTheLine
+)
+
+// lineMatesEvery is how often a preparation looks at what the line mates have said.
+const lineMatesEvery = 100 * time.Millisecond
+
+// awaitPrepared returns once all the names are loaded, and otherwise says after poll.PrepareWait how far it has come.
+func (n *node) awaitPrepared(ctx context.Context, where reach, models ...fleet.ModelName) api.PreparedNode {
 	ctx, cancel := context.WithTimeout(ctx, poll.PrepareWait)
 	defer cancel()
 	for {
 		_, unchanged := n.statement.Get()
-		if p := n.prepared(models); p.State == api.PrepareReady || ctx.Err() != nil {
+		if p := n.prepared(where, models); p.State == api.PrepareReady || ctx.Err() != nil {
 			return p
 		}
 		select {
 		case <-ctx.Done():
 		case <-unchanged.Done():
+		case <-time.After(lineMatesEvery):
 		}
 	}
 }
@@ -78,14 +91,14 @@ func (n *node) awaitPrepared(ctx context.Context, models ...fleet.ModelName) api
 // hopeless has the causes, besides refusals, that no wait for a load ends.
 var hopeless = []health.Cause{health.NoPlan, health.NotInRoster, health.SourceFailing}
 
-func (n *node) prepared(models []fleet.ModelName) api.PreparedNode {
+func (n *node) prepared(where reach, models []fleet.ModelName) api.PreparedNode {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := api.PreparedNode{ID: n.id, State: api.PrepareReady}
 	var holders []fleet.ModelName
 	for _, other := range n.rules.Announced() {
-		switch {
-		case slices.Contains(models, other):
+		switch shared, _ := n.rules.SharedOut(other); {
+		case slices.Contains(models, other), shared:
 		case n.rules.Outranked(other), n.rules.Standing(other).Cause == health.NoFreeSlot && n.duty(other).Version == "":
 			p.Displaced = append(p.Displaced, other)
 		default:
@@ -94,6 +107,13 @@ func (n *node) prepared(models []fleet.ModelName) api.PreparedNode {
 	}
 	for _, model := range models {
 		if n.duty(model).Version != "" {
+			continue
+		}
+		if shared, loaded := n.rules.SharedOut(model); shared && where == onTheLine {
+			p.OnLineMates = append(p.OnLineMates, model)
+			if !loaded {
+				p.State, p.Reason = api.PrepareLoading, fmt.Sprintf("a line mate is loading %s", model)
+			}
 			continue
 		}
 		p.State, p.Reason = api.PrepareLoading, n.notServing(model).Error()

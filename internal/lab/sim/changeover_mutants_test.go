@@ -12,6 +12,13 @@ var changeoverMutants = map[string][]mutant{
 		{"another product excuses no silence", "hq/tracker/required.go", "if n.Known() && counted > in.since && in.cannotRun(n, shadow) {",
 			"if n.Silent() && in.makesOther(heard, true) {"},
 	},
+	"three cameras change product in the time of one load": {
+		{"a node begins with a name that no mate loads", "node/swap/budget.go", "bothAwaited && t.leftToLineMate(t.model) == uncovered", "false"},
+	},
+	"nodes with a free slot each prepare three names between them": {
+		{"a slot goes to a name that no mate has", "node/swap/budget.go", "falseFirst(a.shared, b.shared)", "0"},
+		{"the first camera's name takes no other's slot", "node/swap/budget.go", "c.busy && n.canWaitForSlot(model)", "false"},
+	},
 	"names that all fit are loaded unasked": {{"names that all fit are loaded", "node/swap/budget.go", "return c.allFit", "return false"}},
 	"a line changes with no agent or HQ, and its standby follows": {
 		{"a node stores its parked names", "node/swap/store.go", "n.parkedItems(held), held)", "nil, held)"},

@@ -30,6 +30,8 @@ type claimant struct {
 	pinned, busy, trayDue, prepared, needed, inUse, kept bool
 	// ranked is that of its announcement: see announcement.go.
 	ranked time.Duration
+	// shared says that a line mate has a slot for that announcement: see sharing.go.
+	shared bool
 	// ranOn says that it was running when the line stopped, and had gone on after every preparation.
 	ranOn bool
 	// lends says that it is between two trays, and can spare its slot for another name's fallback.
@@ -65,8 +67,11 @@ func asAsked(_, _ claimant) int { return 0 }
 // holdersFirst lets a claim that is met stand. Otherwise each part would move the slot to its name.
 func holdersFirst(a, b claimant) int { return cmp.Compare(b.room, a.room) }
 
-// byRank takes a slot only for a correction, since a station may have been told that its name is ready.
-func byRank(a, b claimant) int { return cmp.Or(cmp.Compare(b.ranked, a.ranked), holdersFirst(a, b)) }
+// byRank takes a slot only for a correction, or from a name that a line mate has too, since a station may have been told that
+// its name is ready.
+func byRank(a, b claimant) int {
+	return cmp.Or(cmp.Compare(b.ranked, a.ranked), falseFirst(a.shared, b.shared), holdersFirst(a, b))
+}
 
 // shareSlots returns how many slots each name gets. The claimants are in order, the one last asked for first.
 func shareSlots(slots int, claimants []claimant) map[fleet.ModelName]int {
@@ -121,7 +126,10 @@ func (n *Node) claimants(names []fleet.ModelName) (all []claimant) {
 		c := claimant{
 			model: model, pinned: n.pinned(model), busy: n.busy(model), trayDue: n.trayDue(model), prepared: n.prepared(model), needed: n.needed(model),
 			ranOn: n.ranOn(model), inUse: n.inUse(model), kept: n.usedWithin(model, keptFor), allFit: len(n.line.Names()) <= n.budget(),
-			ranked: n.usage.of(model).ranked,
+			ranked: n.usage.of(model).ranked, shared: n.announcedToLine(model) && n.leftToLineMate(model) != uncovered,
+		}
+		if c.busy && n.canWaitForSlot(model) {
+			c.busy, c.ranOn = false, false
 		}
 		t := n.Track(model)
 		if t != nil {
@@ -187,9 +195,10 @@ func (n *Node) placeTracks(held func(plan.Digest) bool) {
 		shares = shareSlots(n.budget(), n.claimants(names))
 		n.stopThrashing(names, shares)
 	}
-	// A name that is asked for in vain keeps its track, which says why. A corrected announcement is no trouble.
+	// A name that is asked for in vain keeps its track, which says why. A corrected announcement is no trouble, nor one that a line mate sees to.
 	wanted := func(model fleet.ModelName) bool {
-		return shares[model] > 0 || n.line.Lists(model) && (n.busy(model) || n.prepared(model) && !n.Outranked(model))
+		shared, _ := n.SharedOut(model)
+		return shares[model] > 0 || n.line.Lists(model) && (n.busy(model) || n.prepared(model) && !n.Outranked(model) && !shared)
 	}
 	for _, t := range n.tracks {
 		if t.room > 0 && shares[t.model] == 0 {
@@ -321,19 +330,14 @@ func (t *Track) noteOverdue() {
 	}
 }
 
-// moreUrgent puts first, of equally urgent loads, one that has brought its name into service before, and then the one under way.
+// moreUrgent puts first, of equally urgent loads, one whose parts no line mate sees to. Then comes one that has brought its name
+// into service before, and then the one under way.
 func moreUrgent(a, b *Track) int {
-	ahead := func(first func(*Track) bool) int {
-		switch x, y := first(a), first(b); {
-		case x == y:
-			return 0
-		case x:
-			return -1
-		}
-		return 1
-	}
+	ahead := func(first func(*Track) bool) int { return falseFirst(first(b), first(a)) }
+	bothAwaited := a.urgency() == partsWait && b.urgency() == partsWait
 	return cmp.Or(
 		cmp.Compare(a.urgency(), b.urgency()),
+		ahead(func(t *Track) bool { return bothAwaited && t.leftToLineMate(t.model) == uncovered }),
 		ahead(func(t *Track) bool { return !t.serves() && t.versions.working(t.aim.Version) }),
 		ahead(func(t *Track) bool { return t.load != nil }),
 	)

@@ -208,6 +208,7 @@ func (t *Track) awaitsAnswers() bool { return t.turn.round != 0 && t.turn.round 
 
 // askLineMates begins one round for all the tracks that have just claimed one, or ends a round that nothing waits for.
 func (n *Node) askLineMates() {
+	n.noteCovers()
 	follower := n.firstTrack(func(t *Track) bool { return t.turn.round > n.rounds })
 	needsAll := func(t *Track) bool {
 		return t.turn.round > n.rounds && (t.turn.follows == "" || t.turn.follows != follower.turn.follows)

@@ -40,6 +40,8 @@ type usage struct {
 	production, lastPart time.Duration
 	// announcements has those that came through agents, oldest first.
 	announcements []announcement
+	// covers is how far the node saw to each name at the last Step: see sharing.go.
+	covers map[fleet.ModelName]cover
 	// untold says that the line mates have yet to hear the latest, which they may from nextTell.
 	untold   bool
 	nextTell time.Duration
@@ -260,7 +262,7 @@ func (n *Node) ownUsage() (own poll.Usage) {
 		return own
 	}
 	type ages = map[fleet.ModelName]time.Duration
-	own = poll.Usage{Parts: ages{}, Prepared: ages{}, Ranked: ages{}}
+	own = poll.Usage{Parts: ages{}, Prepared: ages{}, Ranked: ages{}, Promised: n.usage.promised()}
 	for model, u := range n.usage.names {
 		if u.ownPart != longAgo {
 			own.Parts[model] = n.now - u.ownPart

@@ -59,6 +59,8 @@ type Usage struct {
 	Ranked map[fleet.ModelName]time.Duration `json:"ranked,omitempty"`
 	// Announcements goes with Ranked, and gives its order. Ages that travel apart are too inexact for that.
 	Announcements []Announcement `json:"announcements,omitempty"`
+	// Promised has the names that the node does not serve yet, and that its line mates may leave to it.
+	Promised []fleet.ModelName `json:"promised,omitempty"`
 }
 
 // Track returns what the node says of one model name.
