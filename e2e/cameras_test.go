@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
@@ -180,7 +181,7 @@ func (r *rig) awaitServing(scope fleet.Scope, version plan.Version) {
 	r.awaitStamp(scope, version, 0)
 }
 
-// awaitStamp is awaitServing at the epoch or a later one.
+// awaitStamp is awaitServing at the epoch or a later one. For the epoch of a view, that of the plant's plan in it will do.
 func (r *rig) awaitStamp(scope fleet.Scope, version plan.Version, epoch plan.Epoch) {
 	r.t.Helper()
 	since := clock.Now()
@@ -190,8 +191,12 @@ func (r *rig) awaitStamp(scope fleet.Scope, version plan.Version, epoch plan.Epo
 			latest[a.Node] = a.Verdict
 		}
 		for _, node := range r.Nodes(scope) {
-			if v := latest[node]; v.Version != version || v.Epoch < epoch {
-				return fmt.Errorf("%s stamps %q at epoch %d, want %s at %d or later", node, v.Version, v.Epoch, version, epoch)
+			due := epoch
+			if s, viewed := r.views.Load(epoch); viewed {
+				due = planEpoch(s.(api.FleetView), node.Plant())
+			}
+			if v := latest[node]; v.Version != version || v.Epoch < due {
+				return fmt.Errorf("%s stamps %q at epoch %d, want %s at %d or later", node, v.Version, v.Epoch, version, due)
 			}
 		}
 		return nil

@@ -219,7 +219,17 @@ func (r *rig) awaitStatus(check func(api.FleetView) error) (seen api.FleetView) 
 // view returns HQ's view, once it has a majority.
 func (r *rig) view() api.FleetView {
 	r.t.Helper()
-	return r.awaitStatus(func(api.FleetView) error { return nil })
+	s := r.awaitStatus(func(api.FleetView) error { return nil })
+	r.views.Store(s.Epoch, s)
+	return s
+}
+
+// planEpoch returns the epoch of a plant's newest plan. An HQ of release 5 has one for all.
+func planEpoch(s api.FleetView, plant fleet.PlantID) plan.Epoch {
+	if i := slices.IndexFunc(s.Plants, func(p api.PlantStatus) bool { return p.ID == plant && p.PlanEpoch != 0 }); i >= 0 {
+		return s.Plants[i].PlanEpoch
+	}
+	return s.Epoch
 }
 
 func rolloutOf(s api.FleetView, version plan.Version) api.RolloutStatus {

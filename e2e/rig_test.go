@@ -88,6 +88,8 @@ type rig struct {
 	started map[plan.Version]bool
 
 	logStations sync.Once
+	// views has the last status that view has returned at each of the fleet's epochs.
+	views sync.Map
 }
 
 // up starts a lab, and makes the test parallel. When the test ends it checks the verdicts and the logs, and stops the lab.

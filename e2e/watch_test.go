@@ -94,7 +94,7 @@ func (r *rig) promoteDespiteHolds(v plan.Version, blind ...fleet.Scope) {
 			widest := slices.MinFunc(s.Holds, func(a, b api.Hold) int { return len(a.Scope) - len(b.Scope) })
 			r.run("rollout", "lift", string(v), string(widest.Scope), "--reason", "it is meant to be bad")
 		}
-		lags := func(n api.NodeStatus) bool { return n.Version != v || n.Epoch != s.Epoch }
+		lags := func(n api.NodeStatus) bool { return n.Version != v || n.Epoch != planEpoch(s, n.ID.Plant()) }
 		if len(s.Holds) > 0 || s.Rollouts[0].State != api.Done || slices.ContainsFunc(s.Nodes, lags) {
 			return fmt.Errorf("%s does not serve everywhere: %s", v, s.Rollouts[0].Reason)
 		}

@@ -72,6 +72,8 @@ type PlantStatus struct {
 	Diverged bool          `json:"diverged,omitempty"`
 	Agents   []AgentStatus `json:"agents,omitempty"`
 	Totals   Totals        `json:"totals"`
+	// PlanEpoch is that of the plant's newest plan. It is lower than the fleet's if the latest changes have not touched the plant.
+	PlanEpoch plan.Epoch `json:"plan_epoch"`
 	// Deliveries has an entry for each rollout that reaches the plant.
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	// Withdrawn lists the versions that the plant has rolled back and HQ has not.

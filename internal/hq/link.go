@@ -35,7 +35,7 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 		_, noNewOrder := s.suspensions.changes.Get()
 		now := s.machine.current.Load()
 		var turn <-chan time.Time
-		if !booting && !s.closed(now) && now.Epoch > req.After && now.GivesPlan(from.Plant(), append(req.Strays, req.Has)) {
+		if !booting && !s.closed(now) && rollout.PlanEpoch(now.State, from.Plant()) > req.After && now.GivesPlan(from.Plant(), append(req.Strays, req.Has)) {
 			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
 				turn = time.After(wait)
 			} else if signed, err := s.signedPlan(ctx, now, from.Plant()); signed != nil || err != nil {

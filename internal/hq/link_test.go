@@ -52,7 +52,11 @@ func (a *agent) poll(ctx context.Context, n int) error {
 }
 
 func (a *agent) catchUp(n int) {
-	epoch := must(a.admin.Status(a.Context(), "*")).Epoch
+	status := must(a.admin.Status(a.Context(), "*"))
+	epoch := status.Epoch
+	if i := slices.IndexFunc(status.Plants, func(p api.PlantStatus) bool { return p.ID == a.plant }); i >= 0 {
+		epoch = status.Plants[i].PlanEpoch
+	}
 	a.await("the newest plan", func() bool { return a.plan.Epoch >= epoch || a.poll(a.Context(), n) == nil && a.plan.Epoch >= epoch })
 }
 
@@ -207,7 +211,7 @@ func TestAPlanComesWithTheChangesBehindIt(t *testing.T) {
 
 func TestAPlanComesWithALargeFleetFile(t *testing.T) {
 	planOutlivesHQsDisks(t, func(c *cluster) {
-		text := []string{testFleet}
+		text := []string{strings.Replace(testFleet, "id: p01", "id: p01, link_cap: 1Gbps", 1)}
 		for plant := 3; plant <= 26; plant++ {
 			text = append(text, fmt.Sprintf("  - id: p%02d\n    lines:", plant))
 			for line := range 50 {

@@ -32,7 +32,7 @@ func TestOnlyTheLeadersPlansWaitInALargeFleetAndNoWithdrawalDoes(t *testing.T) {
 	}
 
 	// An expected epoch rules out a stop order, as the gate's own rollbacks have none.
-	must(c.admin.Rollback(ctx, "v2", "", api.Options{Expect: &a.plan.Epoch}))
+	must(c.admin.Rollback(ctx, "v2", "", api.Options{Expect: new(must(c.admin.Status(ctx, "p01")).Epoch)}))
 	if answer := ask(leader); answer.Plan != nil || !slices.Equal(answer.Withdrawn, request.Versions) {
 		t.Errorf("the leader answers %+v", answer)
 	}

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,9 +86,11 @@ func (l *Lab) AwaitWholeBut(ctx context.Context, mayLag func(api.NodeStatus) boo
 		return err
 	}
 	return l.AwaitFleet(ctx, stepLimit, func(s api.FleetView) error {
+		due := map[fleet.PlantID]plan.Epoch{}
 		for _, p := range s.Plants {
-			if made := l.layout.plant(p.ID); made != nil && agentsAt(p, s.Epoch) < len(made.Agents) {
-				return fmt.Errorf("not every agent of %s has reported epoch %d", p.ID, s.Epoch)
+			due[p.ID] = cmp.Or(p.PlanEpoch, s.Epoch) // an HQ of release 5 has one epoch for all
+			if made := l.layout.plant(p.ID); made != nil && agentsAt(p, due[p.ID]) < len(made.Agents) {
+				return fmt.Errorf("not every agent of %s has reported epoch %d", p.ID, due[p.ID])
 			}
 		}
 		for _, w := range s.Warnings {
@@ -96,7 +99,7 @@ func (l *Lab) AwaitWholeBut(ctx context.Context, mayLag func(api.NodeStatus) boo
 			}
 		}
 		for _, node := range s.Nodes {
-			lags := mayLag(node) && node.State != health.Unknown && node.Epoch >= s.Epoch
+			lags := mayLag(node) && node.State != health.Unknown && node.Epoch >= due[node.ID.Plant()]
 			if node.State != health.Current && !lags {
 				return fmt.Errorf("HQ sees %s as %s: %s", node.ID, node.State, node.Reason)
 			}

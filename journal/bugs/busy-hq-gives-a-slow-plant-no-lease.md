@@ -6,8 +6,8 @@
 
 **Cause.** A lease needs HQ's answer to name exactly the epoch of the node's plan. There is one epoch for the fleet, and plans and answers cross the link separately, so they seldom agree.
 
-**Fix.** None was tried. HQ would have to confirm that an older plan says the same for this plant, and each node would have to accept that. This is the rule that keeps a stale plant from serving a superseded wave, and there was no time to test a change of it as it deserves.
+**Fix.** In release 6, [a plant's plan has the epoch at which it last changed](../an-epoch-for-each-plant.md).
 
-**Test.** `TestANodeGetsALeaseWhileTheEpochOutrunsItsPlantsLink` is expected to fail.
+**Test.** `TestANodeGetsALeaseWhileTheEpochOutrunsItsPlantsLink`, in `lab/sim`.
 
-**Cost.** None.
+**Cost.** See there.

@@ -186,6 +186,7 @@ func addLink(o metrics.Out, f Fleet, p api.PlantStatus) {
 	o.Gauge("kestrel_plant_silent", "1 for a plant in service from which this leader has no fresh report.", metrics.Flag(silent), "plant", plant)
 	o.Gauge("kestrel_plant_report_age_seconds", "The age of the plant's newest report, or of this leadership if it has had none.", p.Age, "plant", plant)
 	o.Gauge("kestrel_plant_epoch", "The newest epoch that an agent of the plant has reported.", float64(p.Epoch), "plant", plant)
+	o.Gauge("kestrel_plant_plan_epoch", "The epoch of the plant's newest plan. The plant lags only while it is below this.", float64(p.PlanEpoch), "plant", plant)
 	reporting := 0
 	for _, a := range p.Agents {
 		if a.State == health.Unknown {

@@ -20,6 +20,8 @@ type Change struct {
 	After   uint64     `json:"after"`
 	Epoch   plan.Epoch `json:"epoch"`
 	Patches []Patch    `json:"patches,omitempty"`
+	// Touched is nil if a new epoch is to be that of every plant's plan.
+	Touched *Touched `json:"touched,omitempty"`
 	// Entry is nil if the change leaves no trace in the history. It then leaves Seq and the epoch as they are.
 	Entry *api.Entry `json:"entry"`
 	// Notes follow it in the history.
@@ -98,6 +100,7 @@ func (s *State) Apply(c *Change) (*State, error) {
 	}
 	if c.Epoch != s.Epoch {
 		next.Epoch, next.Runs = c.Epoch, next.Runs.leaving(s.Epoch)
+		next.PlanEpochs = s.PlanEpochs.after(c.Touched, s.Epoch, c.Epoch)
 	}
 	for _, e := range append([]*api.Entry{c.Entry}, c.Notes...) {
 		next.Seq++
@@ -136,7 +139,7 @@ func (s *State) assign(p Patch) {
 		s.Buried = s.Buried.With(p.Buried...)
 	}
 	if p.Thinned != nil {
-		s.History, s.historyUsed = slices.Clone(s.History), nil
+		s.History, s.index.historyUsed = slices.Clone(s.History), nil
 		s.History[p.Thinned.Seq-1] = p.Thinned
 	}
 	good := ByTrack[[]plan.Release]{}

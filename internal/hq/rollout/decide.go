@@ -124,6 +124,9 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 		d.entry.Details = append(slices.Clone(d.entry.Details[:maxDetails]), fmt.Sprintf("and %d more", more))
 	}
 	change := &Change{After: s.Seq, Epoch: d.Epoch, Patches: d.patches, Notes: d.notes, Needs: d.needs}
+	if d.raised {
+		change.Touched = touchedBy(d)
+	}
 	if req.Founds != 0 {
 		change.Patches = append(change.Patches, founding)
 	}

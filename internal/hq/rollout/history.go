@@ -16,9 +16,9 @@ import (
 // addToHistory appends in place, which the earlier states cannot see. Only a second successor of one state must copy.
 func (s *State) addToHistory(e *api.Entry) {
 	n := int64(len(s.History))
-	if s.historyUsed == nil || !s.historyUsed.CompareAndSwap(n, n+1) {
-		s.History, s.historyUsed = slices.Clip(s.History), new(atomic.Int64)
-		s.historyUsed.Store(n + 1)
+	if s.index.historyUsed == nil || !s.index.historyUsed.CompareAndSwap(n, n+1) {
+		s.History, s.index.historyUsed = slices.Clip(s.History), new(atomic.Int64)
+		s.index.historyUsed.Store(n + 1)
 	}
 	s.History = append(s.History, e)
 }

@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -15,6 +16,8 @@ type index struct {
 	running map[fleet.PlantID][]running
 	// unlifted has the holds of each scope that have not ended.
 	unlifted map[fleet.Scope][]plan.HoldRecord
+	// historyUsed is how much of the array behind History is in use, by any of the states that share it.
+	historyUsed *atomic.Int64
 }
 
 type running struct {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -64,7 +65,7 @@ func (s *State) BeganEpoch(e *api.Entry) bool {
 	return found && s.History[i].Seq == e.Seq
 }
 
-// Point returns the place of the present epoch's plans.
+// Point returns the place of the present epoch.
 func (s *State) Point() plan.Point {
 	at := plan.Point{Epoch: s.Epoch, Run: s.Runs.OfEpoch}
 	if i, found := s.opening(s.Epoch); found {
@@ -73,10 +74,16 @@ func (s *State) Point() plan.Point {
 	return at
 }
 
-// addPlace says where in HQ's history the plan stands.
-func (s *State) addPlace(p *plan.Plan) {
-	at := s.Point()
-	p.Mark, p.Run, p.Runs = at.Mark.Pack(), at.Run, maps.Clone(unite(s.Runs.Earlier, s.Rejoined[p.Plant]))
+// addPlace says where in HQ's history the plan stands, and returns when its epoch began. The first epoch of a run touches
+// every plant, so all plans are from the run of the present epoch.
+func (s *State) addPlace(p *plan.Plan) (began time.Time) {
+	var mark plan.Mark
+	p.Epoch = PlanEpoch(s, p.Plant)
+	if i, found := s.opening(p.Epoch); found {
+		mark, began = markOf(s.History[i]), s.History[i].Time
+	}
+	p.Mark, p.Run, p.Runs = mark.Pack(), s.Runs.OfEpoch, maps.Clone(unite(s.Runs.Earlier, s.Rejoined[p.Plant]))
+	return began
 }
 
 // Knows reports whether HQ's plans may replace a plant's at the points: each is from HQ's own history, or a person has let it go.

@@ -4,40 +4,38 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
-// Plan returns a plant's plan. It is the same for every state of one epoch. It is nil for a plant that the fleet never had.
+// Plan returns a plant's plan. It is the same for every state that gives it the same epoch. It is nil for a plant that the fleet never had.
 func (s *State) Plan(id fleet.PlantID) *plan.Plan { return s.Plans()(id) }
 
 // Plans returns Plan for a caller that needs many. It may be called side by side.
 func (s *State) Plans() func(fleet.PlantID) *plan.Plan {
 	tokens := s.TokensByPlant()
-	return func(id fleet.PlantID) *plan.Plan { return s.planWith(id, tokens[id], tokens[""]) }
-}
-
-func (s *State) planWith(id fleet.PlantID, tokens, atHQ trust.PlantTokens) *plan.Plan {
-	plant := s.Planned(id)
-	if plant == nil {
+	return func(id fleet.PlantID) *plan.Plan {
+		if plant := s.Planned(id); plant != nil {
+			return s.planWith(plant, tokens[id], tokens[""])
+		}
 		return nil
 	}
+}
+
+// planWith makes the plan. Whatever it reads of the state, reach must know which plants a change of that touches.
+func (s *State) planWith(plant *fleet.Plant, tokens, atHQ trust.PlantTokens) *plan.Plan {
+	id := plant.ID
 	p := &plan.Plan{
-		Format: plan.Format, Cluster: s.Cluster, Plant: id, Epoch: s.Epoch, Level: s.Level,
+		Format: plan.Format, Cluster: s.Cluster, Plant: id, Level: s.Level,
 		Settings: s.Fleet.Settings, Site: plant.Site,
 		Lines:    make([]plan.Line, len(plant.Lines)),
 		Models:   map[plan.Version]plan.Model{},
 		Refusals: s.Refusals,
 		LinkRate: s.Fleet.LinkRates[id].Capped(plant.LinkCap),
 	}
-	s.addPlace(p)
-	var began time.Time
-	if i, found := s.opening(s.Epoch); found {
-		began = s.History[i].Time
-	}
+	began := s.addPlace(p)
 	s.AddTo(p, tokens, atHQ, began)
 	active := map[fleet.ModelName][]*Rollout{}
 	for _, r := range s.ActiveIn(id) {

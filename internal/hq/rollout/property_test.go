@@ -131,6 +131,7 @@ func checkChange(t *rapid.T, before, after *State) {
 			t.Fatalf("%s is no longer withdrawn", v)
 		}
 	}
+	checkPlanEpochs(t, before, after)
 	for _, plant := range after.Fleet.Plants {
 		p := after.Plan(plant.ID)
 		if after.Epoch == before.Epoch && !bytes.Equal(marshal(t, p), marshal(t, before.Plan(plant.ID))) {

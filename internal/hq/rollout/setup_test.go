@@ -30,10 +30,14 @@ func commit(t fataler, s *State, commands ...Command) *State {
 		if _, starts := c.(Start); starts {
 			req.Reason += fmt.Sprint(" of change ", s.Seq+1) // or it would be a job that runs again
 		}
-		var err error
-		if s, _, err = s.Enact(req); err != nil {
+		next, _, err := s.Enact(req)
+		if err != nil {
 			t.Fatal(err)
 		}
+		if next.Epoch != s.Epoch && len(next.Fleet.Plants) < 10 {
+			checkPlanEpochs(t, s, next)
+		}
+		s = next
 	}
 	return s
 }

@@ -7,7 +7,6 @@ package rollout
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"kestrel/internal/api"
@@ -24,6 +23,8 @@ type State struct {
 	Seq   uint64      `json:"seq"`
 	Epoch plan.Epoch  `json:"epoch"`
 	Fleet *fleet.File `json:"fleet"`
+	// PlanEpochs says which plants the changes have touched. Read it with PlanEpoch.
+	PlanEpochs PlanEpochs `json:"plan_epochs,omitzero"`
 	// Level is the build.Level that every replica must have. It never falls.
 	Level int `json:"level,omitempty"`
 	// Models has every version ever published, so that no name comes to mean other bytes.
@@ -87,9 +88,7 @@ type State struct {
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// History is the audit trail, oldest first.
 	History []*api.Entry `json:"history"`
-	// historyUsed is how much of the array behind History is in use, by any of the states that share it.
-	historyUsed *atomic.Int64
-	index       index
+	index   index
 }
 
 // FirstAdmin is the name of the token that a cluster is founded with.

@@ -61,7 +61,7 @@ type rows struct {
 }
 
 func (t *Tracker) rowsOf(s *rollout.State, line fleet.LineID, now time.Duration) rows {
-	return rows{t, s, now, t.plant(line.Plant()), account.Intent{Epoch: s.Epoch}, t.byLine[line]}
+	return rows{t, s, now, t.plant(line.Plant()), account.Intent{Epoch: rollout.PlanEpoch(s, line.Plant())}, t.byLine[line]}
 }
 
 // next is Tracker.node without a lookup, as long as the nodes are asked for in the roster's order.

@@ -13,12 +13,13 @@ import (
 	"kestrel/internal/plan"
 )
 
-// diverged returns the standard fleet on v2, with plans from a history whose last change HQ has lost.
+// diverged returns the standard fleet on v2, with plans from a history whose last change to each plant HQ has lost.
 func diverged(t *testing.T) *script {
 	s := started(t)
 	s.out = io.Discard
 	for _, err := range []error{
-		s.run(5 * time.Minute), s.sim(words{"backup"}), s.hq(words{"token", "lost", "labels", "p01"}), s.run(5 * time.Second),
+		s.run(5 * time.Minute), s.sim(words{"backup"}), s.hq(words{"token", "lost", "labels", "p01"}),
+		s.hq(words{"token", "lost2", "labels", "p02"}), s.hq(words{"token", "lost3", "labels", "p03"}), s.run(5 * time.Second),
 		s.sim(words{"restore"}), s.run(5 * time.Second),
 	} {
 		if err != nil {

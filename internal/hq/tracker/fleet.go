@@ -221,7 +221,7 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 	contact := t.plantContact(s, roster.ID, now)
 	_, epoch := t.plant(roster.ID).newest()
 	view := api.PlantStatus{ID: roster.ID, Name: roster.Name, State: health.Current, Epoch: epoch, Age: seconds(contact.Age), Agents: t.agents(s, roster.ID, now)}
-	view.Maintenance = inMaintenance(roster)
+	view.Maintenance, view.PlanEpoch = inMaintenance(roster), rollout.PlanEpoch(s, roster.ID)
 	for _, g := range view.Agents {
 		name, skew := agentName(roster.ID, g.Number), time.Duration(g.Skew*float64(time.Second)).Abs()
 		if g.State == health.Unknown && !g.Awaited {
@@ -242,8 +242,8 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 	case t.diverged(s, roster.ID):
 		view.State, view.Diverged = health.Pending, true
 		view.Reason = "it has diverged from HQ's history, and keeps its plan: " + rollout.WhyDiverged(roster.ID)
-	case epoch < s.Epoch:
-		view.State, view.Reason = health.Pending, fmt.Sprintf("it does not have the plan of epoch %d yet", s.Epoch)
+	case epoch < view.PlanEpoch:
+		view.State, view.Reason = health.Pending, fmt.Sprintf("it does not have the plan of epoch %d yet", view.PlanEpoch)
 	}
 	for _, r := range s.ActiveIn(roster.ID) {
 		if d := t.delivery(s, r, roster); d.Nodes > 0 {
@@ -287,7 +287,7 @@ func (t *Tracker) agents(s *rollout.State, id fleet.PlantID, now time.Duration) 
 	}
 	for _, number := range slices.Sorted(maps.Keys(agents)) {
 		g := agents[number]
-		row := account.Agent(number, t.sinceEnrolment(s, t.contact(s, p, g.taken, now), agentName(id, number), now), g.Shown(), s.Epoch)
+		row := account.Agent(number, t.sinceEnrolment(s, t.contact(s, p, g.taken, now), agentName(id, number), now), g.Shown(), rollout.PlanEpoch(s, id))
 		row.Skew, row.Trouble = seconds(g.skew), g.Fetch.Trouble
 		row.CopyLacks = copyLacks(s, g.Copy)
 		rows = append(rows, row)

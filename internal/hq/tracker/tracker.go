@@ -97,7 +97,7 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 		c.Recorded = len(a.Report.Locals) > 0 && len(unheard) == 0
 		// The next step changes such a plant's plan, and the present one may serve the very files that it has rolled back.
 		if !slices.ContainsFunc(unheard, func(l plan.Local) bool { return rollout.HitsRepublished(s, l) }) {
-			c.Epoch = s.Epoch
+			c.Epoch = rollout.CurrentEpoch(s, a.Plant, a.Report.Agent.Epoch)
 			t.giveLease(&c, s, roster, now)
 		}
 		c.Record, c.Alarms, c.Leading = t.record(s, roster), s.LineAlarms[a.Plant], now-t.born

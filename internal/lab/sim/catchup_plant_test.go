@@ -175,7 +175,11 @@ func (p *works) askForPlan(withCopy bool) func() {
 	var signed *plan.Signed
 	if next := head.Plan(p.id); next != nil && head.GivesPlan(p.id, plans) {
 		signed = &plan.Signed{}
-		p.plans[signed] = &issuedPlan{next, head.planned}
+		from := head.planned
+		for from.Epoch > next.Epoch && from.parent.planned != nil {
+			from = from.parent.planned
+		}
+		p.plans[signed] = &issuedPlan{next, from}
 	}
 	return func() {
 		if withCopy && head.GivesCopy(p.id, held.Head(), plans) && p.copy == held && p.agent.Memory().Plan.Point() == asking.Has {

@@ -413,7 +413,7 @@ func (c *company) heal() {
 	}
 	for _, p := range c.sites {
 		if p.copy.Head() != c.head.Head() || c.head.Unconfirmed[p.id] != nil ||
-			slices.ContainsFunc(p.nodes, func(n *camera) bool { return n.Plan.Point() != c.head.Point() }) {
+			slices.ContainsFunc(p.nodes, func(n *camera) bool { return n.Plan.Point() != c.head.Plan(p.id).Point() }) {
 			c.fail("%s never gets HQ's plan or copy, or is never heard", p.id)
 		}
 	}

@@ -644,7 +644,7 @@ func runMixed(seed uint64, log func(string, ...any)) *world {
 		c.await(fmt.Sprint("every node serves ", model, " unmarked, under HQ's epoch"), plan.RollbackPromise, func() bool {
 			return !slices.ContainsFunc(c.line, func(n *node) bool {
 				d := n.orders.Duties[model]
-				return d.Epoch != c.hq.state().Epoch || d.Reinspect
+				return d.Epoch < c.hq.state().Plan(n.plant.id).Epoch || d.Reinspect
 			})
 		})
 	}

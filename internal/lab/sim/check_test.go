@@ -288,7 +288,7 @@ func (n *node) checkStart(v plan.Version, before swap.Orders) {
 		w.fail("%s starts %s, which HQ had ended before the node had it loaded, or over %s ago", n.ID, v, window)
 	}
 	s := w.hq.state()
-	if targets := s.Targets[v]; !isGood && targets != nil && s.Epoch == n.witness.newest.Epoch {
+	if targets := s.Targets[v]; !isGood && targets != nil && w.hq.hasNewest(n.plant, n.witness.newest.Epoch) {
 		for wave := 1; wave < targets.Lines[n.ID.Line()].Live; wave++ {
 			for _, canary := range w.among(targets.Required[wave-1]) {
 				if w.now-canary.witness.spoke > w.settings.HealthMaxAge+window {
@@ -418,12 +418,12 @@ func (w *world) unconverged() string {
 			if !d.Reinspect {
 				return string(n.ID) + " does not mark " + string(d.Version) + ", and its line has nothing sound left"
 			}
-		case stuck || open || n.witness.unlucky && d.Epoch == s.Epoch && !d.Reinspect:
+		case stuck || open || n.witness.unlucky && w.hq.hasNewest(n.plant, d.Epoch) && !d.Reinspect:
 			// A node that cannot swap stays as it is, and one on which a version has failed may rest it for hours.
-		case n.lacksCopy(s.Epoch) && !d.Reinspect:
+		case n.lacksCopy(s.Plan(n.plant.id).Epoch) && !d.Reinspect:
 			// Every other node of its plant is held on a notice, so it has fallen back and takes nothing new.
-		case d.Epoch != s.Epoch:
-			return string(n.ID) + " is behind HQ's epoch"
+		case d.Epoch < s.Plan(n.plant.id).Epoch || !w.hq.hasNewest(n.plant, d.Epoch):
+			return string(n.ID) + " is behind its plant's newest plan"
 		case d.Reinspect:
 			return string(n.ID) + " is still falling back"
 		case d.Version != want:

@@ -26,6 +26,8 @@ type hq struct {
 	tracker *tracker.Tracker
 	signed  map[planKey]*plan.Signed
 	opened  map[*plan.Signed]*plan.Plan
+	// checked has the state against which each plan was last confirmed.
+	checked map[*plan.Signed]*rollout.State
 	// roll is set while HQ is closed. copies has each plant's copy of the log.
 	roll   *catchup.Roll
 	copies map[fleet.PlantID]*rollout.State
@@ -113,6 +115,9 @@ func (h *hq) commit(change *rollout.Change) {
 	if next.Epoch < h.state().Epoch {
 		h.w.fail("HQ's epoch fell from %d to %d", h.state().Epoch, next.Epoch)
 	}
+	if next.Epoch != h.state().Epoch {
+		h.checkPlanEpochs(h.state(), next)
+	}
 	if h.w.history != nil {
 		h.w.history.checkCommit(h.state(), next)
 	}
@@ -153,7 +158,15 @@ func (h *hq) offerPlan(a *agent) {
 	if h.w.stormy && h.w.chance(0.3) {
 		s = h.stateAt(h.w.now - h.w.between(0, 30*time.Second))
 	}
-	if !h.up || !a.up || h.roll != nil {
+	if h.w.stormy && s.Epoch%7 == 0 {
+		s = upgradedLately(s)
+	}
+	h.give(a, s)
+}
+
+// give answers an agent's long poll from a replica with that state.
+func (h *hq) give(a *agent, s *rollout.State) {
+	if !h.up || !a.up || h.roll != nil || a.plant.noPlans {
 		return
 	}
 	asking, ready := a.rules.Ask(a.clock())
@@ -163,17 +176,20 @@ func (h *hq) offerPlan(a *agent) {
 		return
 	}
 	// A poll that was made before the agent got its plan elsewhere can still be answered.
-	if s.Epoch <= asking.After && (!h.w.stormy || !h.w.chance(0.05)) {
+	epoch := rollout.PlanEpoch(s, a.plant.id)
+	if epoch <= asking.After && (!h.w.stormy || !h.w.chance(0.05)) {
 		return
 	}
-	key := planKey{a.plant.id, s.Epoch}
-	if h.signed[key] == nil || h.opened[h.signed[key]].Point() != s.Point() { // a lost history may have had the epoch
-		p := s.Plan(a.plant.id)
-		if p == nil {
-			return
-		}
+	key := planKey{a.plant.id, epoch}
+	p := s.Plan(a.plant.id)
+	if p == nil {
+		return
+	}
+	if earlier := h.opened[h.signed[key]]; earlier.Point() != p.Point() { // a lost history may have had the epoch
 		h.signed[key] = &plan.Signed{}
 		h.opened[h.signed[key]] = p
+	} else if content(earlier) != content(p) {
+		h.w.fail("two replicas give %s different plans of epoch %d", a.plant.id, epoch)
 	}
 	signed := h.signed[key]
 	h.send(&a.process, func() {
@@ -196,5 +212,7 @@ func (h *hq) exchange(a *agent, e relay.Exchange) health.Confirmation {
 	if h.w.steering != nil {
 		h.w.steering.complete(a, &arrival)
 	}
-	return h.tracker.Exchange(h.state(), arrival, h.clock())
+	c := h.tracker.Exchange(h.state(), arrival, h.clock())
+	h.checkConfirmed(a, c)
+	return c
 }

@@ -208,7 +208,7 @@ func (w *world) reviveAtHQ(losesRollout bool) {
 // all start again, and the agents have forgotten whatever they were told.
 func (w *world) loseProof(p *plant) {
 	p.cutUp, p.cutDown = true, true
-	hasPlan := func(n *node) bool { return n.orders.Save.Memory.Epoch() >= w.hq.state().Epoch }
+	hasPlan := func(n *node) bool { return n.orders.Save.Memory.Epoch() >= rollout.PlanEpoch(w.hq.state(), p.id) }
 	for tries := 0; !slices.ContainsFunc(p.nodes, hasPlan) && tries < 20_000; tries++ {
 		w.runFor(time.Millisecond)
 	}

@@ -158,7 +158,7 @@ func (w *world) foundOn(text string) {
 	w.settings = file.Settings
 	w.hq = &hq{
 		process: process{w: w, name: "hq"}, states: []*rollout.State{rollout.New("sim", plan.Digest{})}, since: []time.Duration{0},
-		signed: map[planKey]*plan.Signed{}, opened: map[*plan.Signed]*plan.Plan{},
+		signed: map[planKey]*plan.Signed{}, opened: map[*plan.Signed]*plan.Plan{}, checked: map[*plan.Signed]*rollout.State{},
 	}
 	w.foundReplicas()
 	apply := rollout.ApplyFleet{File: file}
@@ -244,7 +244,7 @@ func TestSchedules(t *testing.T) {
 	seen := playSchedules(t, *schedules, run)
 	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "HQ put back", "hq_started", "plant_diverged", "clone", "pass_wave", "rollback",
 		"cold start", "old disk", "allow-stop", "suspension", "every disk lost", "stale replica's order", "deposed leader", "exit 3",
-		"keys changed", "revived at HQ"} {
+		"keys changed", "untouched plant", "revived at HQ"} {
 		if seen != nil && seen[what] == 0 {
 			t.Errorf("no schedule had a %q, so its rules went untested", what)
 		}

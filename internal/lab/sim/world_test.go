@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"hash/fnv"
@@ -50,6 +51,9 @@ type plant struct {
 	nodes  []*node
 	// cutUp and cutDown are the two directions of the link.
 	cutUp, cutDown bool
+	// delay is what the link adds each way, and noPlans says that it loses every plan.
+	delay   time.Duration
+	noPlans bool
 	// sheltered keeps faults away from the plant's LAN and machines until then.
 	sheltered time.Duration
 	// fuse cuts the power and the link at the moment when a node next receives a plan.
@@ -130,8 +134,15 @@ func (p *process) send(to *process, deliver func()) {
 		w.after(w.between(0, time.Minute), arrive)
 		fallthrough
 	default:
-		w.after(w.between(time.Millisecond, 30*time.Millisecond), arrive)
+		w.after(p.delayTo(to)+w.between(time.Millisecond, 30*time.Millisecond), arrive)
 	}
+}
+
+func (p *process) delayTo(to *process) time.Duration {
+	if p.plant == to.plant {
+		return 0
+	}
+	return cmp.Or(p.plant, to.plant).delay
 }
 
 // replyTo returns the way to answer this boot of the caller.

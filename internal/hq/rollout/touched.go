@@ -1,0 +1,230 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"reflect"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// reach works out which plants' plans a change alters. A plant that it wrongly leaves out would keep an old plan and still
+// get leases, so a field of Patch that it does not know touches every plant.
+type reach struct {
+	before, after *State
+	everywhere    bool
+	// plants are touched. Other plants are if their plans differ under one of names.
+	plants map[fleet.PlantID]bool
+	names  map[fleet.ModelName]bool
+	// held has the scopes of changed holds, by model name. HQ waits there for reports and counts of the hold's epoch.
+	held map[fleet.ModelName][]fleet.Scope
+}
+
+// touchedBy returns the plants whose plans the draft alters, or nil for all.
+func touchedBy(d *draft) *Touched {
+	// The two states' plans must not differ merely in their place in history.
+	after := d.State
+	after.Epoch = d.before.Epoch
+	r := reach{
+		before: d.before, after: &after,
+		plants: map[fleet.PlantID]bool{}, names: map[fleet.ModelName]bool{}, held: map[fleet.ModelName][]fleet.Scope{},
+		everywhere: d.Runs.Current != d.Runs.OfEpoch || d.before.Epoch == 0, // each plan names its run
+	}
+	for _, p := range d.patches {
+		r.addPatch(p)
+	}
+	if r.everywhere {
+		return nil
+	}
+	r.addNames()
+	return &Touched{Plants: slices.Sorted(maps.Keys(r.plants))}
+}
+
+// take returns a field of a patch, and clears it to show that it has been weighed.
+func take[T any](field *T) T {
+	value := *field
+	*field = *new(T)
+	return value
+}
+
+// addPatch leaves Withdrawn to touch every plant: a stop order goes to all, and each drops it only on a later plan.
+func (r *reach) addPatch(p Patch) {
+	// No plan has these.
+	p.Heard, p.Recorded, p.Paces, p.Consent, p.Alone, p.Thinned, p.Webhooks = nil, nil, nil, nil, nil, nil, nil
+	r.addRoster(&p)
+	r.addTrust(&p)
+	r.addReleases(&p)
+	r.everywhere = r.everywhere || !isEmpty(reflect.ValueOf(p))
+}
+
+// isEmpty reports whether a patch, or a field of one, assigns nothing.
+func isEmpty(v reflect.Value) bool {
+	if v.Kind() != reflect.Struct {
+		return v.IsZero() || v.Kind() == reflect.Map && v.Len() == 0
+	}
+	for i := range v.NumField() {
+		if !isEmpty(v.Field(i)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *reach) addRoster(p *Patch) {
+	if take(&p.Fleet) != nil {
+		r.addFleet()
+	}
+	for _, nodes := range [...]map[fleet.NodeID]plan.Epoch{take(&p.Left), take(&p.Former)} {
+		for id := range nodes {
+			r.plants[id.Plant()] = true
+		}
+	}
+	for plant := range take(&p.Closed) {
+		r.plants[plant] = true
+	}
+	for plant := range take(&p.Locals) {
+		r.plants[plant] = true
+	}
+	for _, line := range take(&p.Retired) {
+		r.plants[line.Plant()] = true
+	}
+	for _, track := range take(&p.Dropped) {
+		r.plants[track.Line.Plant()] = true
+	}
+	for _, lines := range take(&p.RetiredGood) {
+		for line := range lines {
+			r.plants[line.Plant()] = true
+		}
+	}
+}
+
+func (r *reach) addFleet() {
+	old, next := r.before.Fleet, r.after.Fleet
+	r.everywhere = r.everywhere || old.Settings != next.Settings
+	for _, listed := range slices.Concat(old.Plants, next.Plants) {
+		id := listed.ID
+		if old.LinkRates[id] != next.LinkRates[id] || !reflect.DeepEqual(old.Plant(id), next.Plant(id)) {
+			r.plants[id] = true
+		}
+	}
+}
+
+func (r *reach) addTrust(p *Patch) {
+	// Every plan lists HQ's own revoked tokens.
+	add := func(plant fleet.PlantID) {
+		r.plants[plant], r.everywhere = true, r.everywhere || plant == ""
+	}
+	for name, token := range take(&p.Tokens) {
+		add(token.Plant)
+		if old, known := r.before.Tokens[name]; known {
+			add(old.Plant)
+		}
+	}
+	for _, revocation := range take(&p.Revoked) {
+		add(revocation.Plant)
+	}
+	for name := range take(&p.Machines) {
+		add(fleet.NodeID(name).Plant())
+	}
+}
+
+func (r *reach) addReleases(p *Patch) {
+	addVersions(r, take(&p.Models))
+	addVersions(r, take(&p.Rollouts))
+	addVersions(r, take(&p.Targets))
+	addVersions(r, take(&p.First))
+	addVersions(r, take(&p.FirstGood))
+	for _, group := range take(&p.Good) {
+		r.names[group.Model] = true
+	}
+	holds := slices.Clip(take(&p.Unheld))
+	for _, h := range take(&p.Holds) {
+		holds = append(holds, h.Hold)
+		r.names[h.Files.Model] = r.names[h.Files.Model] || h.Files != plan.Files{}
+	}
+	for _, h := range holds {
+		name := r.after.NameOf(h.Version)
+		r.names[name], r.held[name] = true, append(r.held[name], h.Scope)
+	}
+}
+
+func addVersions[T any](r *reach, changed map[plan.Version]T) {
+	for v := range changed {
+		r.names[r.after.NameOf(v)] = true
+		// While HQ has only the name of a withdrawn version, every plan lists it.
+		r.everywhere = r.everywhere || r.after.IsWithdrawn(v) && r.before.NameOf(v) != r.after.NameOf(v)
+	}
+}
+
+// addNames touches the plants whose plans differ under one of the names.
+func (r *reach) addNames() {
+	maps.DeleteFunc(r.names, func(_ fleet.ModelName, changed bool) bool { return !changed })
+	for plant := range r.concerned() {
+		if !r.plants[plant] && (r.isHeld(plant) || r.differs(plant)) {
+			r.plants[plant] = true
+		}
+	}
+}
+
+// concerned returns the plants whose plans may say something of one of the names.
+func (r *reach) concerned() map[fleet.PlantID]bool {
+	plants := map[fleet.PlantID]bool{}
+	for _, s := range [...]*State{r.before, r.after} {
+		for name := range r.names {
+			addPlantsOf(plants, s.Good[name])
+			addPlantsOf(plants, s.RetiredGood[name])
+		}
+		for _, t := range s.Targets {
+			if r.names[t.Model] {
+				addPlantsOf(plants, t.Lines)
+			}
+		}
+		for plant, locals := range s.Locals {
+			if slices.ContainsFunc(locals, func(l plan.Local) bool { return r.names[s.NameOf(l.Version)] }) {
+				plants[plant] = true
+			}
+		}
+		for plant := range s.Namesakes {
+			plants[plant] = true
+		}
+	}
+	// Every plan has the withdrawals of the default name.
+	if r.names[""] {
+		for _, plant := range r.after.Fleet.Plants {
+			plants[plant.ID] = true
+		}
+		for plant := range r.after.Closed {
+			plants[plant] = true
+		}
+	}
+	return plants
+}
+
+func addPlantsOf[T any](plants map[fleet.PlantID]bool, lines map[fleet.LineID]T) {
+	for line := range lines {
+		plants[line.Plant()] = true
+	}
+}
+
+func (r *reach) isHeld(plant fleet.PlantID) bool {
+	for name, scopes := range r.held {
+		if slices.ContainsFunc(scopes, func(s fleet.Scope) bool { return s.Touches(string(plant)) }) && r.after.ConcernsPlant(plant, name) {
+			return true
+		}
+	}
+	return false
+}
+
+// differs compares the plant's plans before and after, as if its lines listed no other names. Its roster has not changed.
+func (r *reach) differs(id fleet.PlantID) bool {
+	whole := cmp.Or(r.after.Planned(id), &fleet.Plant{ID: id})
+	plant := &fleet.Plant{ID: id}
+	for _, line := range whole.Lines {
+		if line.Models = without(line.Names(), func(name fleet.ModelName) bool { return !r.names[name] }); len(line.Models) > 0 {
+			plant.Lines = append(plant.Lines, line)
+		}
+	}
+	return !reflect.DeepEqual(r.before.planWith(plant, nil, nil), r.after.planWith(plant, nil, nil))
+}

@@ -1,0 +1,19 @@
+//go:build mutants
+
+package sim
+
+var planEpochMutants = []mutant{
+	{"a rollout touches the plants whose plans it alters", "hq/rollout/touched.go", "r.isHeld(plant) || r.differs(plant)", "r.isHeld(plant)"},
+	{"a field that is not weighed touches every plant", "hq/rollout/touched.go", "r.everywhere || !isEmpty(reflect.ValueOf(p))", "r.everywhere"},
+	{"a fleet file touches the plants that it changes", "hq/rollout/touched.go", "		r.addFleet()\n", "		return\n"},
+	{"a token touches its plant", "hq/rollout/touched.go", "		add(token.Plant)\n", "		_ = token\n"},
+	{"a plant keeps its epoch through other plants' changes", "hq/rollout/plan_epochs.go", "overlay(e.Later, later)", "later"},
+}
+
+// TestANodeGetsALeaseWhileTheEpochOutrunsItsPlantsLink catches these.
+var busyPlantMutants = []mutant{
+	{"a lease is for the plant's epoch, not the fleet's", "hq/rollout/plan_epochs.go", "max(PlanEpoch(s, plant), min(has, s.Epoch))", "s.Epoch"},
+	{"a plan that another replica has dated later is confirmed", "hq/rollout/plan_epochs.go", "max(PlanEpoch(s, plant), min(has, s.Epoch))", "PlanEpoch(s, plant)"},
+	{"a plan that a change has touched is not confirmed", "hq/rollout/plan_epochs.go", "max(PlanEpoch(s, plant), min(has, s.Epoch))", "min(has, s.Epoch)"},
+	{"a change that leaves a plan alone does not touch it", "hq/rollout/touched.go", "r.isHeld(plant) || r.differs(plant)", "true"},
+}

@@ -1,0 +1,36 @@
+# A plant's plan has the epoch at which it last changed
+
+## The problem
+
+Every change gave every plant a new plan. While 100 rollouts started in 100 plants, 1.4% of those plans differed from the one before. And a lease had to name the very epoch of the node's plan, so a plant whose round trip was longer than the time between two changes elsewhere [got none](bugs/busy-hq-gives-a-slow-plant-no-lease.md).
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Keep one epoch, and have HQ confirm that an older plan says the same | It mends the lease, but every plant still takes every plan, and agents and nodes need a new rule |
+| A counter for each plant | Rollouts, holds and withdrawals are dated by the fleet's epoch, and plants compare those dates with their plan's. All of that would need a second number |
+| Each replica compares plans as it applies a change | Replicas of two releases would disagree on rules that a log entry does not record, and every follower would do the work |
+| **The leader names the plants that a change touches** | Chosen. To a plant, the other epochs look like plans that it has skipped, which it could always do. No rule of an agent or node changes, so those of release 5 gain too |
+
+## How the leader knows
+
+It reads the change's patches. A roster, token or hold names its plants. A rollout or release names a model name, and the leader then makes that name's part of the plan before and after, in each plant that has the name, and compares. A field that it does not know touches every plant, so forgetting one costs only time. The random tests of `hq/rollout` and all of `lab/sim` check after each change that a plan which keeps its epoch keeps every byte.
+
+Naming the plants by the rollout's lines alone would be cheaper, but a wide rollout's waves alter only a third of their plans.
+
+A rollback still touches every plant. Its stop order goes to all, and a plant that lacks the model name drops the order only on a plan of a later epoch. This also keeps the comparison off a rollback's path.
+
+## Beside release 5
+
+The first idea was to need level 1, since a replica of release 5 drops the plants' epochs and signs every plan at the fleet's. That would have left upgraded fleets with the bug. It is not needed: a plan says the same at each epoch from its last change on, so the leader confirms whichever of them the plant has. A change from an old leader names no plants, and so touches all.
+
+One case is left. While a replica of release 5 leads, it confirms only the fleet's epoch. A plant that reaches only upgraded followers then gets no lease until the next change, or until it reaches the leader.
+
+## The old test could not pass
+
+It gave an agent the plan of one epoch and a confirmation of the next, and wanted a lease. A plant that has missed a cancel sees just that, so a lease would be unsafe. The test now has HQ in it, under the same name. The old input stays as `TestAPlantThatLacksItsNewestPlanGetsNoLease`.
+
+## The gain
+
+Beside eight changes a second in another plant, a plant 120 ms away served its new version after 1.3 s, in one run on a busy machine.
