@@ -13,7 +13,7 @@ var changeoverMutants = map[string][]mutant{
 			"if n.Silent() && in.makesOther(heard, true) {"},
 	},
 	"three cameras change product in the time of one load": {
-		{"a node begins with a name that no mate loads", "node/swap/budget.go", "bothAwaited && t.leftToLineMate(t.model) == uncovered", "false"},
+		{"a node begins with a name that no mate loads", "node/swap/budget.go", "t.leftToLineMate(t.model) == uncovered }", "false }"},
 	},
 	"nodes with a free slot each prepare three names between them": {
 		{"a slot goes to a name that no mate has", "node/swap/budget.go", "falseFirst(a.shared, b.shared)", "0"},
