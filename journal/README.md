@@ -180,6 +180,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [A runner's words at HQ, and logs in the plant](a-runners-words.md)
 - [The fleet file back, a release's report, MLflow and the image](fleet-files-mlflow-and-images.md)
 - [A line's own watch](line-watch.md)
+- [Light that blinds both versions](light-that-blinds-both.md)
 - [Pages that said less than was known](what-the-pages-knew.md)
 - [Pages that read one field too few](pages-that-read-one-field.md)
 - [One word for each thing](one-word-for-each-thing.md)

@@ -86,7 +86,7 @@ var signs = []signWords{
 	{FramesBright, "frames are much brighter than usual: check the exposure and stray light"},
 	{FramesNoisy, "frames have far more contrast or noise than usual: check the gain, the lens and the product"},
 	{RejectsSurged, "far more parts than usual are rejected: check the parts and the lens"},
-	{RejectsFell, "rejects have fallen to under a quarter of the usual: run a challenge with known bad parts"},
+	{RejectsFell, "rejects have fallen far below the usual: check the light, and run a challenge with known bad parts"},
 	{ScoresShifted, "the scores of passed parts have left their usual range: run a challenge with known bad parts"},
 	{RecallFell, "audited recall has fallen: audits find over twice the usual share of defects among passed parts"},
 	{DefectsFell, "inspectors confirm under a quarter of the usual share of rejects: run a challenge with known bad parts"},

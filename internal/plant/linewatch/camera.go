@@ -41,6 +41,7 @@ type camera struct {
 	// Used is the track's age at its last frame.
 	Used  time.Duration  `json:"used"`
 	Bands [features]band `json:"bands"`
+	Light light          `json:"light,omitzero"`
 	// Early has the first frames in their order, until the first lesson has been reviewed.
 	Early []EarlyFrame `json:"early,omitempty"`
 	// Repeats is the usual share of repeated frames. Only the first lesson and an acceptance raise it. RepeatsSeen is the
@@ -119,7 +120,7 @@ func (c *camera) excess(counts *FrameCounts, f Feature, m margin) [2]float64 {
 
 // shows reports whether the sign still stands proven.
 func (c *camera) shows(sign health.Sign) bool {
-	shown := sign == health.FramesFrozen && c.Frozen.Level >= 1
+	shown := sign == health.FramesFrozen && c.Frozen.Level >= 1 || sign == health.RejectsFell && c.Light.Blamed
 	for f := range blankSigns {
 		shown = shown || blankSigns[f] == sign && c.Blank[f].Level >= 1
 	}
@@ -132,7 +133,7 @@ func (c *camera) shows(sign health.Sign) bool {
 }
 
 func (c *camera) accept(age time.Duration) {
-	c.Early = nil
+	c.Early, c.Light.Accepted = nil, true
 	trim := tails
 	for _, blank := range c.Blank {
 		if blank.Level >= 1 {
@@ -152,6 +153,7 @@ func (c *camera) accept(age time.Duration) {
 }
 
 func (c *camera) reset() {
+	c.Light.reset()
 	c.Blank, c.Frozen, c.Shifts = [len(Floors{})]cusum{}, cusum{}, [features][2]cusum{}
 }
 

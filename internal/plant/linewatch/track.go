@@ -68,8 +68,10 @@ func (t *Track) Add(now time.Duration, wall time.Time, c Counts) {
 	alarmed, shown := t.OnParts.Sign != "", false
 	var found findings
 	var seen rate
+	var rejects fall
 	for name, counts := range c.Verdicts {
-		entry(&t.Versions, name).add(t.Age, counts, alarmed, &found)
+		own := entry(&t.Versions, name).add(t.Age, counts, alarmed, &found)
+		rejects = fall{rejects.evidence + own.evidence, rejects.proven || own.proven}
 		seen = seen.plus(rate{counts.Rejects, counts.Parts})
 		shown = shown || t.Versions[name].shows(t.OnParts.Sign)
 	}
@@ -79,6 +81,7 @@ func (t *Track) Add(now time.Duration, wall time.Time, c Counts) {
 	for input, counts := range c.Frames {
 		found.looking = strings.TrimSuffix(input, preparedMark)
 		entry(&t.Cameras, input).add(t.Age, counts, alarmed, &found)
+		found.note(health.RejectsFell, t.Cameras[input].Light.add(t.Age, counts, rejects, alarmed))
 		shown = shown || t.Cameras[input].shows(t.OnParts.Sign)
 	}
 	if t.OnParts.update(t.Age, wall, found, shown) {

@@ -28,13 +28,15 @@ type version struct {
 	Scores  band          `json:"scores"`
 	Shifts  [2]cusum      `json:"shifts"`
 	Rejects rateTest      `json:"rejects"`
+	// Fewer is for a smaller fall in rejects, which is a sign only if the frames have moved too.
+	Fewer cusum `json:"fewer,omitzero"`
 
 	// stretch has the rejects and parts since the track's age was stretchBegan.
 	stretch      rate
 	stretchBegan time.Duration
 }
 
-func (v *version) add(age time.Duration, counts *VerdictCounts, alarmed bool, found *findings) {
+func (v *version) add(age time.Duration, counts *VerdictCounts, alarmed bool, found *findings) (rejects fall) {
 	v.Used = age
 	low, high := v.Scores.unusual(counts.Scores, ordinary)
 	for way, unusual := range [...]float64{low, high} {
@@ -45,12 +47,19 @@ func (v *version) add(age time.Duration, counts *VerdictCounts, alarmed bool, fo
 
 	v.stretch = v.stretch.plus(rate{counts.Rejects, counts.Parts})
 	if v.stretch.Chances < runLength || age-v.stretchBegan < CountEvery {
-		return
+		return rejects
 	}
 	seen := rate{min(1, v.stretch.Events), v.stretch.Chances}
 	v.Rejects.try(age, seen)
-	found.note(health.RejectsFell, v.Rejects.add(age, settle, seen, fallEvidence(v.Rejects.Usual, seen)))
+	rejects.evidence = thirdEvidence(v.Rejects.Usual, seen)
+	rejects.proven = v.Fewer.add(age, settle, rejects.evidence)
+	usual := v.Rejects.Usual
+	found.note(health.RejectsFell, v.Rejects.add(age, settle, seen, fallEvidence(usual, seen)))
+	if alarmed {
+		v.Rejects.Usual = usual // a fault that is too small for this test would become usual
+	}
 	v.stretch, v.stretchBegan = rate{}, age
+	return rejects
 }
 
 func (v *version) shows(sign health.Sign) bool {
@@ -61,7 +70,7 @@ func (v *version) reset(age time.Duration, accepted bool) {
 	if accepted {
 		v.Scores.accept(age, tails)
 	}
-	v.Shifts = [2]cusum{}
+	v.Shifts, v.Fewer = [2]cusum{}, cusum{}
 	v.Rejects.reset(accepted)
 }
 
