@@ -15,7 +15,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
-	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 	"kestrel/oip"
@@ -228,7 +227,7 @@ func (n *node) tell(mates map[fleet.NodeID]string, h hazard, onFree func()) bool
 	var calls sync.WaitGroup
 	for id, addr := range mates {
 		calls.Go(func() {
-			if answer, err := rpc.CallBriefly[cover](rpc.Expect(ctx, pki.NodeName(id)), n.LAN, addr, rpc.PathHazard, h, poll.Window); err == nil && answer.Free {
+			if answer, err := rpc.Call[cover](rpc.Expect(ctx, pki.NodeName(id)), n.LAN, addr, rpc.PathHazard, h); err == nil && answer.Free {
 				free.Store(true)
 				onFree()
 			}

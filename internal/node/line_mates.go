@@ -41,7 +41,7 @@ func (n *node) askLineMates(ctx context.Context, nonce uint64) {
 	var wg sync.WaitGroup
 	for i, addr := range ask.Addrs {
 		wg.Go(func() {
-			if mate, err := rpc.CallBriefly[poll.LineMate](ctx, n.LAN, addr, rpc.PathLineMate, ask.Self, poll.Window); err == nil {
+			if mate, err := rpc.Call[poll.LineMate](ctx, n.LAN, addr, rpc.PathLineMate, ask.Self); err == nil {
 				answers[i] = mate
 			}
 		})

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -24,6 +25,7 @@ const firstRetry = time.Second
 func (n *node) pollAgent(ctx context.Context, agent int) {
 	polls := rpc.NewStream[poll.Poll, poll.Answer](ctx, n.LAN, n.Config.Agents[agent], rpc.PathPoll)
 	defer polls.Close()
+	polls.Linger = rpc.Linger(n.Config.LANProxy())
 	prepareDecoders()
 	var backoff clock.Backoff
 	var failing, answered bool
@@ -68,9 +70,12 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 				failing = true
 				slog.Warn("no answer from a site agent", "agent", n.Config.Agents[agent], "error", err)
 			}
-			select {
-			case failed <- struct{}{}:
-			default:
+			// An agent refuses a revoked node at once. One that is only slow is not to get a further call.
+			if !errors.Is(err, context.DeadlineExceeded) {
+				select {
+				case failed <- struct{}{}:
+				default:
+				}
 			}
 			if !backoff.Wait(ctx) {
 				return

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"time"
 
@@ -71,31 +70,6 @@ func CallNamed[Out any](ctx context.Context, client *http.Client, addr, path str
 	return out, Sender(answer), nil
 }
 
-// CallBriefly is Call for a caller that waits only a moment. A call that has its connection goes on after ctx has ended, until
-// linger has passed. To drop it would close that connection, and a machine that is slow from load would pay for a handshake each time.
-func CallBriefly[Out any](ctx context.Context, client *http.Client, addr, path string, in any, linger time.Duration) (out Out, _ error) {
-	type result struct {
-		out Out
-		err error
-	}
-	call, cancel := context.WithTimeout(context.WithoutCancel(ctx), linger)
-	detach := context.AfterFunc(ctx, cancel)
-	call = httptrace.WithClientTrace(call, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { detach() }})
-	done := make(chan result, 1)
-	go func() {
-		defer cancel()
-		defer detach()
-		answer, err := Call[Out](call, client, addr, path, in)
-		done <- result{answer, err}
-	}()
-	select {
-	case r := <-done:
-		return r.out, r.err
-	case <-ctx.Done():
-		return out, ctx.Err()
-	}
-}
-
 // Open is SendAs for JSON, and returns only the answer's body.
 func Open(ctx context.Context, client *http.Client, token, method, addr, path string, body []byte) (io.ReadCloser, error) {
 	resp, err := SendAs(ctx, client, token, method, addr, path, "application/json", body)
@@ -141,6 +115,12 @@ func newPost(ctx context.Context, addr, path string, body []byte) (*http.Request
 		req.Header["Idempotency-Key"] = nil
 	}
 	return req, err
+}
+
+// isCall reports whether Call has made the request, so that its answer is one message.
+func isCall(req *http.Request) bool {
+	key, posted := req.Header["Idempotency-Key"]
+	return posted && key == nil && req.Header.Get("Upgrade") == ""
 }
 
 // ReadError returns the refusal in a response.

@@ -56,7 +56,7 @@ func TestABriefCallThatIsGivenUpKeepsItsConnection(t *testing.T) {
 		return in, nil
 	}))
 	defer server.Close()
-	_, err := CallBriefly[int](ctx, server.Client(), server.Listener.Addr().String(), "/", 1, time.Hour)
+	_, err := Call[int](ctx, lanClientOf(server), server.Listener.Addr().String(), "/", 1)
 	close(release)
 	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("the call gives %v", err)

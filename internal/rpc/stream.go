@@ -70,6 +70,9 @@ func readLines(r io.Reader, each func(line []byte) error) error {
 // poll that is often dropped: that costs no message, and a question costs a fraction of an HTTP request.
 // One goroutine at a time may use it.
 type Stream[In, Out any] struct {
+	// Linger is how much longer than usual to keep a connection that is silent. Set it before the first question.
+	Linger time.Duration
+
 	life       context.Context
 	client     *http.Client
 	addr, path string
@@ -98,7 +101,7 @@ type streamConn struct {
 }
 
 // Ask sends a question and waits for its answer. When ctx ends, the answer is never read.
-// If that was a deadline, the connection goes too: one that was cut for long may take minutes to notice that it is back.
+// If that was a deadline, and there is no Linger, the connection goes too: one that was cut for long may take minutes to notice that it is back.
 func (s *Stream[In, Out]) Ask(ctx context.Context, in In) (out Out, err error) {
 	if s.conn == nil || s.conn.open.Err() != nil {
 		if err := s.connect(); err != nil {
@@ -107,7 +110,7 @@ func (s *Stream[In, Out]) Ask(ctx context.Context, in In) (out Out, err error) {
 	}
 	c := s.conn
 	if !c.waiting {
-		c.silence.Reset(streamSilence)
+		c.silence.Reset(streamSilence + s.Linger)
 	}
 	s.asked, c.waiting = s.asked+1, true
 	if err := writeFrame(c, frame[In]{Number: s.asked, Body: in}); err != nil {
@@ -117,7 +120,7 @@ func (s *Stream[In, Out]) Ask(ctx context.Context, in In) (out Out, err error) {
 		select {
 		case line := <-c.answers:
 			if number, err := numberOf(line); err == nil && number != s.asked || ctx.Err() != nil {
-				c.silence.Reset(streamSilence)
+				c.silence.Reset(streamSilence + s.Linger)
 				continue
 			}
 			c.waiting = false
@@ -134,7 +137,7 @@ func (s *Stream[In, Out]) Ask(ctx context.Context, in In) (out Out, err error) {
 		case <-c.open.Done():
 			return out, context.Cause(c.open)
 		case <-ctx.Done():
-			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) && s.Linger == 0 {
 				c.close(errSilent)
 			}
 			return out, ctx.Err()
@@ -149,7 +152,7 @@ func (s *Stream[In, Out]) connect() error {
 		s.client.CloseIdleConnections()
 	}
 	s.Close()
-	ctx, cancel := context.WithTimeout(s.life, connectTimeout)
+	ctx, cancel := context.WithTimeout(s.life, connectTimeout+s.Linger)
 	defer cancel()
 	req, err := newPost(ctx, s.addr, s.path, nil)
 	if err != nil {
@@ -168,7 +171,7 @@ func (s *Stream[In, Out]) connect() error {
 	}
 	c := &streamConn{Writer: w, answers: make(chan []byte, 1)}
 	c.open, c.close = context.WithCancelCause(s.life)
-	c.silence = time.AfterFunc(streamSilence, func() { c.close(errSilent) })
+	c.silence = time.AfterFunc(streamSilence+s.Linger, func() { c.close(errSilent) })
 	context.AfterFunc(c.open, func() { _ = resp.Body.Close() })
 	c.reader.Go(func() {
 		defer c.silence.Stop()

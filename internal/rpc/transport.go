@@ -45,11 +45,12 @@ func NewBulkClient(config *tls.Config, proxy *url.URL) *http.Client {
 	return &http.Client{Transport: newTransport(config, proxy)}
 }
 
-// NewLANClient returns a bulk client that makes its connections with dial.
+// NewLANClient returns a bulk client that makes its connections with dial. A Call that is dropped keeps its connection.
 func NewLANClient(config *tls.Config, proxy *url.URL, dial Dial) *http.Client {
 	transport := newTransport(config, proxy)
 	route(transport, proxy, dial)
-	return &http.Client{Transport: transport}
+	transport.TLSHandshakeTimeout += Linger(proxy)
+	return &http.Client{Transport: &lingering{Transport: transport, linger: Linger(proxy), overdue: map[callKind]*debt{}}}
 }
 
 func newTransport(config *tls.Config, proxy *url.URL) *http.Transport {

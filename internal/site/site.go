@@ -75,6 +75,7 @@ type site struct {
 
 	news, urgent, save watch.Value[uint64]
 	offered, complete  watch.Value[plan.Epoch]
+	admitting          watch.Value[bool]
 	// cutOff is the time of HQ's last answer, or zero while it answers.
 	cutOff watch.Value[time.Time]
 }
@@ -104,6 +105,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.save.Follow(ctx, s.remember) })
 	workers.Go(func() { s.exchange(ctx) })
 	workers.Go(func() { s.complete.Follow(ctx, s.exchangeOutOfTurn) })
+	workers.Go(func() { s.admitting.Follow(ctx, s.measureLag) })
 	workers.Go(func() { s.keepCopy(ctx) })
 	workers.Go(func() { s.showCopy(ctx) })
 	workers.Go(func() { s.deliverFinalTotals(ctx) })
@@ -244,6 +246,7 @@ func (s *site) update(event func(now time.Duration)) {
 	news, urgent := s.rules.News()
 	s.news.Set(news)
 	s.urgent.Set(urgent)
+	s.admitting.Set(s.rules.Admitting())
 	s.offered.Set(s.rules.Offered())
 	s.complete.Set(s.rules.Complete())
 	if p := s.rules.Memory().Plan; p != s.plan {

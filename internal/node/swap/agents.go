@@ -114,6 +114,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	}
 	n.hearAddresses(a.Addresses)
 	n.hearPermit(a.Permit)
+	n.hearAdmissions(a)
 	if a.Noted {
 		n.memory.Notes = nil
 		n.disk.change()

@@ -72,6 +72,8 @@ type Node struct {
 
 	agents    []agent
 	lineMates map[fleet.NodeID]string
+	// agentAdmits says that the agent which answered last admits lines to new versions.
+	agentAdmits bool
 	// lastSaid has what each line mate said last.
 	lastSaid map[fleet.NodeID]lastSaid
 	// ask is the round of asking them that is under way, and the last of so many rounds.

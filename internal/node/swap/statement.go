@@ -36,7 +36,7 @@ func (n *Node) state(orders Orders) {
 	}
 	n.statement = poll.Statement{
 		Format: poll.Format, Report: report, Epoch: n.highest(), Place: n.memory.Plan.Point(), Stamped: n.stamp.epoch(),
-		Loaded: orders.Loaded, Works: works, Wants: n.store.awaited,
+		Loaded: orders.Loaded, Works: works, Wants: n.store.awaited, Queued: n.queued(),
 		Withdrawn: n.memory.Withdrawn, Orders: n.memory.Orders.IDs(), SavedOrders: n.disk.saved.Memory.Orders.IDs(),
 		Awaits: n.awaits(), Notes: n.memory.Notes,
 		Confirm: !n.ready() || !n.start.caughtUp || n.anyTrack((*Track).needsConfirmation),

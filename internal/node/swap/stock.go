@@ -94,7 +94,8 @@ func (t *Track) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item,
 	for _, s := range t.slots {
 		keep = append(keep, s.Model)
 	}
-	if g.why != backward && t.awaitsItsLine(fetch.Version) {
+	t.versions.admission.queued = ""
+	if g.why != backward && t.awaitsAdmission(fetch.Version) {
 		fetch = plan.Item{}
 	}
 	return fetch, keep

@@ -2,7 +2,6 @@ package swap
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -74,49 +73,6 @@ func TestANodeWhoseMatesAreTooSlowToAnswerSeldomAsksForAFirstLoad(t *testing.T) 
 	if rounds < 2 || rounds > int(time.Minute/poll.Window) {
 		t.Errorf("the node has asked %d times in a minute", rounds)
 	}
-}
-
-func TestALateLineFetchesASmallCandidateLaterButALargeOneAndAFallbackAtOnce(t *testing.T) {
-	const ahead = 100
-	lateLine := func() *script {
-		s := serving(t, twoSlots)
-		s.lacks = []plan.Version{"v0", "v2"}
-		return s
-	}
-	hear := func(s *script) {
-		answer, p := s.confirmation(), *s.plan
-		other := fleet.Line{ID: "p01/l00", Nodes: slices.Repeat([]fleet.Node{{ID: "p01/l00/n1"}}, ahead)}
-		p.Lines = []plan.Line{{Line: other}, p.Lines[0]}
-		s.hear(answer, &p)
-	}
-	fetches := func(s *script, want plan.Version) {
-		t.Helper()
-		if got := s.orders.Fetch.Version; got != want {
-			t.Errorf("the node fetches %q, want %q", got, want)
-		}
-	}
-	offer := func(_ *plan.Plan, line *plan.Line) {
-		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v2", Since: 2}, Wave: 1}
-	}
-	small, large, back := lateLine(), lateLine(), lateLine()
-	for range 2 { // a further plan does not put it off
-		small.commit(offer)
-		hear(small)
-		fetches(small, "")
-		small.wait(ahead * staggerStep / 2)
-	}
-	fetches(small, "v2")
-
-	large.commit(offer)
-	large.plan.Models["v2"] = plan.Model{Digest: modelOf("v2").Digest, Size: smallModel + 1}
-	hear(large)
-	fetches(large, "v2")
-
-	back.commit(func(p *plan.Plan, line *plan.Line) {
-		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: p.Epoch}}
-	})
-	hear(back)
-	fetches(back, "v0")
 }
 
 // Each of the two needs the other as cover, since the line has lost a node to the version. Neither is while both claim the turn.

@@ -36,7 +36,7 @@ type versions struct {
 	strikes []Strike
 	// failedAt and loadTimes are of this boot.
 	failedAt, loadTimes map[plan.Version]time.Duration
-	stagger             stagger
+	admission           admission
 	// trying is the version whose load has earned a strike, and has yet to end.
 	trying plan.Version
 	// changed is called when the strikes have changed.

@@ -45,6 +45,8 @@ type Statement struct {
 	Works []plan.Version `json:"works,omitempty"`
 	// Wants lists the versions of parked names that the node would fetch, if it knew of an agent that has them.
 	Wants []plan.Version `json:"wants,omitempty"`
+	// Queued lists the versions that it fetches once an agent has admitted its line to them.
+	Queued []plan.Version `json:"queued,omitempty"`
 	// Withdrawn lists the versions withdrawn by any plan that the node has received.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Orders names the stop orders that the node holds, and SavedOrders those on its disk.
@@ -157,6 +159,9 @@ type Answer struct {
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
 	// OnDisk lists the versions on the agent's disk.
 	OnDisk []plan.Version `json:"holds,omitempty"`
+	// Admitted has those of the statement's Queued that the node may fetch now. An agent of release 5 lacks Admits, and is not waited for.
+	Admitted []plan.Version `json:"admitted,omitempty"`
+	Admits   bool           `json:"admits,omitempty"`
 	// Download comes only from an agent that does not hear the other.
 	Download *AgentDownload `json:"download,omitempty"`
 	// LineMates gives the addresses of the node's line mates.

@@ -96,6 +96,7 @@ type Agent struct {
 	offer        offer
 	stock        stock
 	caps         caps
+	admissions   admissions
 	// news counts the events that may make a held poll due, and urgent those that HQ should hear of at once.
 	news, urgent uint64
 	// told is the last thing said to the other agent.
@@ -107,7 +108,7 @@ type Agent struct {
 func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Agent {
 	memory.auditSum = sumOf(memory.Audit)
 	a := &Agent{
-		number: number, boot: boot, booted: now, memory: memory.clone(), saved: Save{Memory: memory},
+		number: number, boot: boot, booted: now, memory: memory.clone(), saved: Save{Memory: memory}, admissions: newAdmissions(),
 		nodes: map[fleet.NodeID]*node{}, otherAgents: map[int]*otherAgent{}, refused: map[plan.Point]bool{}, strayPlans: map[plan.Point]*plan.Signed{},
 	}
 	for other := 1; other <= agents; other++ {

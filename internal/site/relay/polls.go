@@ -87,6 +87,7 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) WaitingPoll {
 		a.recallFor(p.Statement)
 	}
 	a.noteLaggard(now, p.Report)
+	a.hearQueued(now, p.Statement)
 	a.noteStamp(p.Statement)
 	a.noteLeft(p.Statement)
 	a.record(notes(p.Statement)...)
@@ -132,7 +133,8 @@ func (a *Agent) Answer(now time.Duration, h WaitingPoll) (answer poll.Answer, du
 	news := answer.Plan != nil || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
 	answer.MayCap = a.caps.of(now, p.Report.ID.Line())
 	news = news || slices.ContainsFunc(p.MayCap, func(c poll.Comparison) bool { return !slices.Contains(answer.MayCap, c) })
-	news = news || slices.ContainsFunc(p.Wants, a.onDisk)
+	answer.Admits, answer.Admitted = true, a.admittedOf(p.Statement)
+	news = news || slices.ContainsFunc(p.Wants, a.onDisk) || len(answer.Admitted) > 0
 	switch {
 	case news:
 		due = now

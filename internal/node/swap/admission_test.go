@@ -1,0 +1,92 @@
+package swap
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+func TestOnlyASmallCandidateWaitsForItsLineToBeAdmitted(t *testing.T) {
+	after := func(change func(*plan.Plan, *plan.Line)) *script {
+		s := serving(t, twoSlots)
+		s.lacks = []plan.Version{"v0", "v2"}
+		s.commit(change)
+		return s
+	}
+	hear := func(s *script, admitted ...plan.Version) {
+		answer := s.confirmation()
+		answer.Admits, answer.Admitted = true, admitted
+		s.hear(answer, s.plan)
+	}
+	fetches := func(s *script, want plan.Version) {
+		t.Helper()
+		if got, queued := s.orders.Fetch.Version, s.node.statement.Queued; got != want || slices.Contains(queued, "v2") != (want == "") {
+			t.Errorf("the node fetches %q and has queued for %v, want it to fetch %q", got, queued, want)
+		}
+	}
+	offer := func(_ *plan.Plan, line *plan.Line) {
+		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v2", Since: 2}, Wave: 1}
+	}
+	small := after(offer)
+	hear(small)
+	small.wait(time.Minute)
+	fetches(small, "")
+	hear(small, "v2")
+	hear(small) // the other agent need not agree
+	fetches(small, "v2")
+
+	besideRelease5 := after(offer)
+	hear(besideRelease5)
+	besideRelease5.confirm()
+	hear(besideRelease5)
+	fetches(besideRelease5, "v2")
+
+	large := after(offer)
+	large.plan.Models["v2"] = plan.Model{Digest: modelOf("v2").Digest, Size: smallModel + 1}
+	hear(large)
+	fetches(large, "v2")
+
+	for _, queuedBefore := range []bool{false, true} {
+		back := after(offer)
+		if queuedBefore {
+			hear(back)
+		}
+		back.commit(func(p *plan.Plan, line *plan.Line) {
+			p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: p.Epoch}}
+		})
+		hear(back)
+		fetches(back, "v0")
+	}
+}
+
+func TestANeighbourThatAnswersSlowlyIsHailedSeldomButHearsNewsAtOnce(t *testing.T) {
+	hailsInAMinute := func(s *script, takes time.Duration) (hails int) {
+		for round, end := s.orders.Hail.Round, s.now+time.Minute; s.now < end; s.wait(100 * time.Millisecond) {
+			if hail := s.orders.Hail; hail.Round != round && slices.Contains(hail.Addrs, "mate") {
+				hails++
+				question := s.node.PlantNode()
+				s.now += takes
+				s.node.HailAnswered(s.now, poll.PlantNode{ID: mate, Nonce: question.Nonce, Asked: question.Asked, Epoch: question.Epoch}, nil)
+			}
+			round = s.orders.Hail.Round
+		}
+		return hails
+	}
+	s := serving(t, twoSlots)
+	s.node.hearAddresses(map[fleet.NodeID]string{mate: "mate"})
+	s.wait(agentSilence)
+	if hails := hailsInAMinute(s, 2*time.Millisecond); hails < 19 {
+		t.Errorf("a sound neighbour gets %d hails in a minute", hails)
+	}
+	if hails := hailsInAMinute(s, 400*time.Millisecond); hails < 1 || hails > 3 {
+		t.Errorf("a starved neighbour gets %d hails in a minute", hails)
+	}
+	s.node.Hailed(s.now, poll.PlantNode{Orders: plan.Orders{plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}})}}, nil)
+	if s.wait(poll.Window); !slices.Contains(s.orders.Hail.Addrs, "mate") {
+		t.Error("a rollback waits for the neighbour's rest")
+	}
+}
