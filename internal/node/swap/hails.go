@@ -67,6 +67,8 @@ type hails struct {
 	// told is what the node had to tell when it last looked, and newsAt when that changed.
 	told   toTell
 	newsAt time.Duration
+	// rested has the neighbours that the last round has spared.
+	rested []fleet.NodeID
 	// passed is how many of the nodes that follow its line it has passed over, in search of a neighbour that answers.
 	passed     int
 	plantNodes map[fleet.NodeID]plantNode

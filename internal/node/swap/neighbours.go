@@ -104,7 +104,9 @@ func (n *Node) chooseNeighbours() []string {
 	after := func(passed int) []fleet.NodeID {
 		return others[min(passed, len(others)):min(passed+otherNeighbours, len(others))]
 	}
-	answered := func(id fleet.NodeID) bool { return h.plantNodes[id].heard >= h.neighboursAsked || n.rests(id) }
+	answered := func(id fleet.NodeID) bool {
+		return h.plantNodes[id].heard >= h.neighboursAsked || slices.Contains(h.rested, id)
+	}
 	switch {
 	case n.thawing(), len(h.order.Addrs) == 0: // nobody has had the time to answer
 	case len(others) == 0 || slices.ContainsFunc(after(0), answered):
@@ -118,9 +120,10 @@ func (n *Node) chooseNeighbours() []string {
 			addrs = append(addrs, n.lineMates[id])
 		}
 	}
+	h.rested = nil
 	for id := range h.plantNodes {
 		if i := slices.Index(addrs, n.lineMates[id]); i >= 0 && n.rests(id) {
-			addrs = slices.Delete(addrs, i, i+1)
+			addrs, h.rested = slices.Delete(addrs, i, i+1), append(h.rested, id)
 		}
 	}
 	return addrs
