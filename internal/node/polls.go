@@ -25,7 +25,7 @@ const firstRetry = time.Second
 func (n *node) pollAgent(ctx context.Context, agent int) {
 	polls := rpc.NewStream[poll.Poll, poll.Answer](ctx, n.LAN, n.Config.Agents[agent], rpc.PathPoll)
 	defer polls.Close()
-	polls.Linger = rpc.Linger(n.Config.LANProxy())
+	polls.Linger, polls.Pushed = rpc.Linger(n.Config.LANProxy()), n.obeyPush
 	prepareDecoders()
 	var backoff clock.Backoff
 	var failing, answered bool
@@ -82,6 +82,19 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 			}
 		}
 	})
+}
+
+// obeyPush takes the stop orders that an agent sends unasked. The other agent sends them again.
+func (n *node) obeyPush(body []byte) {
+	var orders plan.Orders
+	if json.Unmarshal(body, &orders) != nil {
+		return // the poll fails on them too, and says why
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if now := clock.Now(); n.rules.Pushed(now, orders) {
+		n.step(now)
+	}
 }
 
 // redialIfDoubled drops the connections if the address has led to the agent that the other address is for. They would
@@ -152,4 +165,5 @@ func localize(answer *poll.Answer, agent string) {
 func prepareDecoders() {
 	text, _ := json.Marshal(poll.Answer{Orders: plan.Orders{plan.NewOrder(plan.Decision{})}}) // it holds only plain values
 	_ = json.Unmarshal(text, new(poll.Answer))
+	_ = json.Unmarshal([]byte("[]"), new(plan.Orders))
 }

@@ -72,6 +72,8 @@ func readLines(r io.Reader, each func(line []byte) error) error {
 type Stream[In, Out any] struct {
 	// Linger is how much longer than usual to keep a connection that is silent. Set it before the first question.
 	Linger time.Duration
+	// Pushed, if it is set by then too, gets the JSON of what an Audience sends. No answer is read until it returns.
+	Pushed func(body []byte)
 
 	life       context.Context
 	client     *http.Client
@@ -160,6 +162,9 @@ func (s *Stream[In, Out]) connect() error {
 	}
 	req.Header.Set("Connection", "Upgrade")
 	req.Header.Set("Upgrade", streamProtocol)
+	if s.Pushed != nil {
+		req.Header.Set(headerTakesPushes, "1")
+	}
 	resp, err := s.client.Do(req)
 	if err != nil {
 		return err
@@ -176,6 +181,10 @@ func (s *Stream[In, Out]) connect() error {
 	c.reader.Go(func() {
 		defer c.silence.Stop()
 		c.close(readLines(resp.Body, func(line []byte) error {
+			if body, pushed := bytes.CutPrefix(line, []byte(pushPrefix)); pushed && s.Pushed != nil {
+				s.Pushed(bytes.TrimSuffix(body, []byte("}")))
+				return nil
+			}
 			select {
 			case <-c.answers:
 			default:
@@ -203,6 +212,11 @@ func (s *Stream[In, Out]) Close() {
 // HandleStream serves the other end of a Stream. A call of serve ends when the next question comes, and only then does
 // the next begin, so questions are heard in order. A caller is admitted once, and stays until its request's context ends.
 func HandleStream[In, Out any](serve func(ctx context.Context, from pki.Name, in In) (Out, error)) http.Handler {
+	return HandleStreamIn(&Audience{}, serve)
+}
+
+// HandleStreamIn is HandleStream, and has each stream that takes pushes join the audience.
+func HandleStreamIn[In, Out any](audience *Audience, serve func(ctx context.Context, from pki.Name, in In) (Out, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Upgrade") != streamProtocol {
 			WriteError(w, Errorf(http.StatusUpgradeRequired, "this call needs an HTTP/1.1 upgrade to %s", streamProtocol))
@@ -217,6 +231,9 @@ func HandleStream[In, Out any](serve func(ctx context.Context, from pki.Name, in
 		// A caller that has gone away shows in the first read.
 		_, _ = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", streamProtocol)
 		from, drop := pki.Peer(r.TLS), func() {}
+		if TakesPushes(r) {
+			defer audience.join(from.ID, conn)()
+		}
 		var answering sync.WaitGroup
 		_ = readFrames(buffered, func(question frame[In]) {
 			drop()

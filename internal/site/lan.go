@@ -19,14 +19,14 @@ import (
 )
 
 func (s *site) servePolls(w http.ResponseWriter, r *http.Request) {
-	key := pki.PeerKey(r.TLS)
-	rpc.HandleStream(func(ctx context.Context, from pki.Name, p poll.Poll) (poll.Answer, error) {
+	key, takesPushes := pki.PeerKey(r.TLS), rpc.TakesPushes(r)
+	rpc.HandleStreamIn(&s.pusher.nodes, func(ctx context.Context, from pki.Name, p poll.Poll) (poll.Answer, error) {
 		p.Key = key
-		return s.answerNode(ctx, from, p)
+		return s.answerNode(ctx, from, p, takesPushes)
 	}).ServeHTTP(w, r)
 }
 
-func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll.Answer, error) {
+func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll, takesPushes bool) (poll.Answer, error) {
 	var answer poll.Answer
 	if string(p.Report.ID) != from.ID {
 		return answer, rpc.Errorf(http.StatusForbidden, "%s may report only for itself", from)
@@ -42,6 +42,9 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 	s.update(func(now time.Duration) { held = s.rules.Hear(now, p) })
 	var trials []scoring.Trial
 	err := s.await(ctx, func(now time.Duration) (due time.Duration) {
+		if until := s.pusher.pausedUntil(); takesPushes && now < until {
+			return until
+		}
 		revocations := s.TellRevocations(p.Revocations)
 		answer, due = s.rules.Answer(now, held.Hurried(revocations.Differs(p.Revocations)))
 		answer.Revocations = revocations

@@ -63,9 +63,10 @@ type site struct {
 	mqtt *mqtt.Publisher
 
 	// mu is never held across I/O.
-	mu    sync.Mutex
-	rules *relay.Agent
-	plan  *plan.Plan
+	mu     sync.Mutex
+	rules  *relay.Agent
+	plan   *plan.Plan
+	pusher pusher
 	// updated is the time of the last event.
 	updated time.Duration
 	// leader is the index of the replica that answered the last exchange.
@@ -149,6 +150,7 @@ func newSite(m *host.Machine) (*site, error) {
 		bulkLink: rpc.NewFarClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
 	s.announcements.Agent = m.Identity.Name.ID
+	s.pusher.nodes.Reversed = name.Number() > 1
 	var err error
 	if len(memory.Audit) == 0 {
 		if memory.Audit, err = loadEarlierAudit(filepath.Join(cfg.Data, "audit")); err != nil {
@@ -240,6 +242,7 @@ func (s *site) update(event func(now time.Duration)) {
 	if err := s.rules.Sign(s.Identity.SignOrder); err != nil {
 		slog.Error("cannot sign a stop order", "error", err)
 	}
+	s.pusher.push(now, s.rules.Memory().Orders)
 	s.rules.SetDiskLow(s.ledger.Status().DiskLow)
 	s.cache.Want(s.rules.TakeStock(s.Store.Has))
 	s.save.Set(s.rules.Changes())

@@ -16,6 +16,7 @@ import (
 // agent carries out relay's decisions as package site does.
 type agent struct {
 	process
+	pushed []plan.OrderID
 	number int
 	// replaced counts the machines that have had its name before.
 	replaced int
@@ -68,6 +69,7 @@ func (a *agent) everySecond() {
 
 func (a *agent) update() {
 	_ = a.rules.Sign(func(d plan.Decision) (plan.Order, error) { return a.identity().SignOrder(d) }) // it has its key
+	a.push()
 	fetch, keep := a.rules.TakeStock(a.disk.has)
 	a.download.want(&a.process, fetch, a.fetch)
 	if !slices.Equal(keep, a.keep) {
@@ -96,6 +98,22 @@ func (a *agent) update() {
 		}
 		if a.rules.Tell(a.clock(), 0).Seq != a.told {
 			a.tellOtherAgents()
+		}
+	}
+}
+
+// push sends new orders to the nodes that have polled this boot of the agent, ahead of any plan.
+func (a *agent) push() {
+	standing := a.rules.Memory().Orders
+	news := len(standing.Without(a.pushed)) > 0
+	a.pushed = standing.IDs()
+	for _, n := range a.plant.nodes {
+		if news && a.polls[n.ID] != nil {
+			a.send(&n.process, func() {
+				n.noticeThaw()
+				n.rules.Pushed(n.clock(), standing)
+				n.step()
+			})
 		}
 	}
 }

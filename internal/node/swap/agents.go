@@ -132,6 +132,16 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	return true
 }
 
+// Pushed takes stop orders that an agent has sent unasked. They may be of any age, since an order stands until a plan settles it.
+func (n *Node) Pushed(now time.Duration, orders plan.Orders) (news bool) {
+	if len(orders.Without(n.memory.Orders.IDs())) == 0 {
+		return false
+	}
+	n.now = now
+	n.receive(nil, nil, orders)
+	return true
+}
+
 // confirms reports whether the answer says that the epoch was current at HQ. An agent with another plan cannot tell what
 // the line's references hold under this one.
 func confirms(a poll.Answer, epoch plan.Epoch) bool {
