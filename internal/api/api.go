@@ -156,7 +156,8 @@ type Model struct {
 	// GoodOn is the number of lines whose newest good version it is.
 	GoodOn int `json:"good_on_lines"`
 	// Runner names the one that it brings.
-	Runner string `json:"runner,omitempty"`
+	Runner   string    `json:"runner,omitempty"`
+	Variants []Variant `json:"variants,omitempty"`
 	// Held has the alarms on its files that nobody has lifted. They outlast a rollout, and hold the next.
 	Held []Obstacle `json:"held,omitempty"`
 }

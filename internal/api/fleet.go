@@ -17,8 +17,9 @@ type NodeDetail struct {
 	Build   health.Build   `json:"build,omitempty"`
 	Arch    health.Arch    `json:"arch,omitempty"`
 	Runners health.Runners `json:"runners,omitempty"`
-	// Runner is the one that its serving version brings, or empty for the host's.
-	Runner string `json:"runner,omitempty"`
+	// Variant is that of its serving version which its tags choose, and Runner the one that this brings, if any.
+	Variant plan.VariantName `json:"variant,omitempty"`
+	Runner  string           `json:"runner,omitempty"`
 	// RunnerVersion is the ONNX Runtime of the node's latest load.
 	RunnerVersion string `json:"runner_version,omitempty"`
 	health.Usage

@@ -19,6 +19,8 @@ type ModelNeeds struct {
 	Runner string `json:"runner,omitempty"`
 	// Bundled is the runner that the model brings instead.
 	Bundled BundledRunner `json:"bundled,omitzero"`
+	// Variants each have their own Runner or Bundled, and the model as a whole then has neither.
+	Variants []VariantNeeds `json:"variants,omitempty"`
 	// JPEGHelper is set if a node needs kestrel-jpeg to give the model a JPEG.
 	JPEGHelper bool `json:"jpeg_helper,omitempty"`
 	// UnnamedDecoder is set if the model takes pictures, and its file names no decoder.
@@ -35,16 +37,40 @@ type ModelNeeds struct {
 	Tuning   Tuning         `json:"tuning,omitzero"`
 }
 
-// VariantNeeds is what runs a model on some of the nodes. Its fields are those of ModelNeeds.
+// VariantNeeds is what runs a model on some of the nodes. Its last three fields are those of ModelNeeds.
 type VariantNeeds struct {
+	Name plan.VariantName `json:"name"`
+	Tags fleet.TagFilter  `json:"tags,omitempty"`
+	// Model is the part of the files that its nodes store.
+	Model   plan.Model    `json:"model"`
 	Weights plan.Digest   `json:"weights,omitzero"`
 	Runner  string        `json:"runner,omitempty"`
 	Bundled BundledRunner `json:"bundled,omitzero"`
 }
 
-// Each returns the ways in which the model is run.
+// Each returns the variants. A model without any is its own only one, with no name.
 func (n ModelNeeds) Each() []VariantNeeds {
+	if len(n.Variants) > 0 {
+		return n.Variants
+	}
 	return []VariantNeeds{{Weights: n.Weights, Runner: n.Runner, Bundled: n.Bundled}}
+}
+
+// On returns the one of Each that a node with those tags runs.
+func (n ModelNeeds) On(tags fleet.Tags) (_ VariantNeeds, fits bool) {
+	for _, v := range n.Each() {
+		if v.Tags.Fits(tags) {
+			return v, true
+		}
+	}
+	return VariantNeeds{}, false
+}
+
+// SharesWeights reports whether any of the two models' variants have the same weights.
+func (n ModelNeeds) SharesWeights(other ModelNeeds) bool {
+	return slices.ContainsFunc(n.Each(), func(ours VariantNeeds) bool {
+		return ours.Weights != plan.Digest{} && slices.ContainsFunc(other.Each(), func(theirs VariantNeeds) bool { return theirs.Weights == ours.Weights })
+	})
 }
 
 // Brings reports whether the model has the runner with that digest in its folder.
@@ -54,7 +80,7 @@ func (n ModelNeeds) Brings(runner plan.Digest) bool {
 
 // Level returns the build.Level that a machine needs to take the model.
 func (n ModelNeeds) Level() int {
-	if n.Bundled.Exists() {
+	if n.Bundled.Exists() || len(n.Variants) > 0 {
 		return 1
 	}
 	return 0

@@ -75,6 +75,8 @@ type ModelRecord struct {
 	Proven bool `json:"proven,omitempty"`
 	// Stopgap says that it became so only because those lines had nothing else.
 	Stopgap bool `json:"stopgap,omitempty"`
+	// Bases says why each of its variants may give unmarked verdicts. Any other marks them all.
+	Bases map[plan.VariantName]VariantBasis `json:"variant_bases,omitempty"`
 	// Deleted says that HQ does not hold the bytes. Publishing them again undoes it.
 	Deleted bool `json:"deleted,omitempty"`
 }

@@ -13,6 +13,9 @@ import (
 type ReleaseReport struct {
 	Cluster string      `json:"cluster"`
 	Model   ModelRecord `json:"model"`
+	// Runner names the one that the version brings. Each of its Variants has its own.
+	Runner   string    `json:"runner,omitempty"`
+	Variants []Variant `json:"variants,omitempty"`
 	// Made is when the report was made, by the leader's clock like all its times.
 	Made      time.Time `json:"made"`
 	Started   time.Time `json:"started"`

@@ -111,6 +111,7 @@ func (a *app) modelShowCommand() *cobra.Command {
 					rows = append(rows, cells("Files of", string(m.From)))
 				}
 				p.table("", rows)
+				drawVariants(p, m.Variants)
 				var metadata [][]span
 				for _, key := range slices.Sorted(maps.Keys(m.Metadata)) {
 					metadata = append(metadata, cells(key, m.Metadata[key]))
@@ -121,6 +122,17 @@ func (a *app) modelShowCommand() *cobra.Command {
 				}
 			})
 		}),
+	}
+}
+
+func drawVariants(p *page, variants []api.Variant) {
+	var rows [][]span
+	for _, fact := range words.Variants(variants) {
+		rows = append(rows, cells(fact.Name, fact.Text))
+	}
+	if len(rows) > 0 {
+		p.gap()
+		p.table("", rows)
 	}
 }
 

@@ -56,6 +56,9 @@ func drawNode(p *page, n api.NodeDetail) {
 	if n.RunnerVersion != "" {
 		runners += "; the latest load used " + n.RunnerVersion
 	}
+	if n.Variant != "" {
+		p.line(plain.of("Its tags choose the variant %s of %s.", n.Variant, n.Version))
+	}
 	p.table("", [][]span{
 		row("Latency", n.Latency.P50Millis > 0, plain.of("half of its verdicts within %d ms, and 99%% within %d ms", n.Latency.P50Millis, n.Latency.P99Millis)),
 		row("Disk", n.Disk.Size > 0, plain.of("%s free of %s", words.Size(n.Disk.Free), words.Size(n.Disk.Size))),

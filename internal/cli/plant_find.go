@@ -64,7 +64,7 @@ func drawPart(p *page, h part.History) {
 			if v.Other != "" {
 				second = fmt.Sprintf("%s by %s", v.Second, v.Other)
 			}
-			rows = append(rows, cells(localTime(v.Time), v.Node, v.Model, cmp.Or(v.Version, "-"), v.Verdict, cmp.Or(v.Score, "-"), second))
+			rows = append(rows, cells(localTime(v.Time), v.Node, v.Model, cmp.Or(v.JudgedBy(), "-"), v.Verdict, cmp.Or(v.Score, "-"), second))
 		}
 		if !slices.ContainsFunc(h.Verdicts, func(v part.Verdict) bool { return v.Model != "" }) {
 			dropColumn(rows, 2)

@@ -144,6 +144,9 @@ func (h *hearing) decide() Decision {
 	if !ev.Whole.Passed {
 		h.waits = append(h.waits, "the wave "+ev.Whole.Lacks)
 	}
+	if in.VariantsAwaited != "" {
+		h.waits = append(h.waits, in.VariantsAwaited)
+	}
 	h.waitForHolds(true)
 	ev.Short = h.short()
 	ev.Missing = max(ev.Missing, ev.Whole.Missing)

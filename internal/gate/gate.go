@@ -55,8 +55,10 @@ func (o *Outcome) UnmarshalText(text []byte) error {
 
 // Input is all that a gate knows of a rollout, besides its tallies.
 type Input struct {
-	Version  plan.Version
-	Criteria plan.Criteria
+	// VariantsAwaited says which variant has yet to pass on its own parts, if the wave waits for one.
+	VariantsAwaited string
+	Version         plan.Version
+	Criteria        plan.Criteria
 	// Waves lists all of the rollout's waves, those still to come too.
 	Waves []Wave
 	// Wave is the current wave, counted from 1.
@@ -114,6 +116,8 @@ type Line struct {
 	Cleared, LossAccepted bool
 	// Idle marks a line that has long judged no part, and Unlabelled one that has long worked without a label that counts.
 	Idle, Unlabelled bool
+	// OwesVariants says that it has several variants, and that its plant has yet to find its labels to cover each.
+	OwesVariants bool
 	// BadFrames says that its watch has an alarm on its frames.
 	BadFrames bool
 	// Unheard says that HQ's leader has no counts of its plant, and cannot tell whether there are any.

@@ -200,7 +200,7 @@ func (h *hearing) owesLabels(u *unit) bool {
 	wasFreed := slices.ContainsFunc(h.Lifted, func(lifted plan.HoldRecord) bool { return lifted.Scope == u.scope })
 	// Such a line was judged when it began to serve. Odds go up and down, so of hundreds of lines some would always fail again.
 	tried := line.Optional && !line.Shadow && (leftShadow || wasFreed) && h.compares(u)
-	return !h.probes() && !tried && !line.NoLabels && !line.Split && !u.all.rulesOutGrossLoss(h.Criteria)
+	return !h.probes() && !tried && !line.NoLabels && !line.Split && (line.OwesVariants || !u.all.rulesOutGrossLoss(h.Criteria))
 }
 
 func (h *hearing) compares(u *unit) bool {
@@ -215,6 +215,8 @@ func (h *hearing) hearOwnLabels(u *unit) {
 	case !u.untried, u.all.Counts.Total().Judged == 0, line.Idle && compared, line.Excused && !line.Shadow:
 	case compared && line.Unlabelled:
 		h.object(u, objection{why: "its own labels must rule out a gross loss, and none that counts has come for an hour: label the parts that either version rejects", untried: true})
+	case compared && line.OwesVariants:
+		h.object(u, objection{why: untriedWords + " for each of its variants", routine: true, untried: true})
 	case compared:
 		w := u.all.ownLoss()
 		t := trial{Test: Test{Pass: Bet{Limit: grossLimit, LnE: w.odds, Threshold: passThreshold(h.Criteria)}}, balance: w.balance}

@@ -17,12 +17,16 @@ func Releases(m *fence.Memory, model fleet.ModelName, shipped map[fleet.NodeID]t
 		i := slices.IndexFunc(all, func(known *Release) bool { return known.Version == r.Version && known.Since == r.Since })
 		if i < 0 {
 			i, all = len(all), append(all, newRelease(m, r))
+			for _, variant := range p.Variants[r.Version] {
+				all[i].Variants = append(all[i].Variants, variant.Name)
+			}
 		}
 		all[i].Floor, all[i].Limits = cmp.Or(all[i].Floor, r.Floor), cmp.Or(all[i].Limits, r.Limits)
 		baseline, _ := f.Baseline(r)
 		// A rollout that turns the comparison off still has its disagreement alarm.
 		unwatched := r.SentBack || r.Unwatched && all[i].Running == nil
 		terms := LineTerms{ID: line.ID, Baseline: baseline.Version, Unwatched: unwatched, Complete: completeUntil(line, shipped)}
+		terms.Mixed = p.Variants[r.Version].Mixed(line.Line)
 		terms.AllowedLoss, terms.Lag = f.Tolerance(r)
 		if !slices.ContainsFunc(all[i].Lines, func(l LineTerms) bool { return l.ID == line.ID }) {
 			all[i].Lines = append(all[i].Lines, terms)

@@ -23,6 +23,8 @@ type Release struct {
 	ReliedOn bool
 	// Lines has the lines that have it. What it did on others counts for nothing.
 	Lines []LineTerms
+	// Variants names the version's.
+	Variants []plan.VariantName
 	// Classes lists the classes of defect whose names may leave the plant.
 	Classes  []string
 	NoLabels bool
@@ -42,6 +44,8 @@ type LineTerms struct {
 	Lag plan.Lag
 	// Unwatched says that a person has chosen the version there, so that no loss counts against it.
 	Unwatched bool
+	// Mixed lists the variants that it runs in shadow, if there are several.
+	Mixed []plan.VariantName
 	// Complete is the time up to which all of its nodes have sent their records.
 	Complete time.Time
 }

@@ -192,6 +192,9 @@ func open(cfg config.Machine) (*server, error) {
 		sources = append(sources, modelstore.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: s.bulk, Far: true})
 	}
 	s.shelf = newShelf(models, sources, func() []plan.Model { return s.machine.state().KeepUnordered() })
+	s.shelf.origin = func(files plan.Digest) (plan.Digest, plan.VariantName) {
+		return rollout.VariantOrigin(s.machine.state(), files)
+	}
 	s.log, err = replica.Open(replica.Options{
 		Dir: filepath.Join(cfg.Data, "log"), Identity: identity, Replicas: cfg.Replicas, Proxy: cfg.HQProxy(), Machine: s.machine,
 		Generation: s.generation, Admit: s.hearGeneration,

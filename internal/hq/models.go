@@ -193,7 +193,7 @@ func listModels(state *rollout.State) []api.Model {
 	models := []api.Model{}
 	for v, m := range state.Models {
 		model := api.Model{ModelRecord: m, Withdrawn: state.IsWithdrawn(v), GoodOn: goodOn[v], Held: rollout.AlarmsOn(state, v)}
-		model.Runner = state.Runners.NameOf(m.Needs.Bundled)
+		model.Runner, model.Variants = state.Runners.NameOf(m.Needs.Bundled), rollout.DescribeVariants(state, v)
 		if r := state.Rollouts[v]; r != nil {
 			model.Rollout = r.Phase
 		}

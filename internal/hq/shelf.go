@@ -35,7 +35,9 @@ type shelf struct {
 	store   *modelstore.Store
 	sources []modelstore.Source
 	// named returns the models that the state names.
-	named      func() []plan.Model
+	named func() []plan.Model
+	// origin returns the model and the variant that some files derive from, or no name if they are a whole model.
+	origin     func(plan.Digest) (plan.Digest, plan.VariantName)
 	checkModel ModelChecker
 	wake       chan struct{}
 	// receiving is held shared from before bytes are stored until they are pinned, and exclusively to remove any.
@@ -70,7 +72,8 @@ type fetch struct {
 func newShelf(s *modelstore.Store, sources []modelstore.Source, named func() []plan.Model) *shelf {
 	return &shelf{
 		store: s, sources: sources, named: named, wake: make(chan struct{}, 1),
-		pins: map[plan.Digest]pin{}, fetches: map[plan.Digest]*fetch{}, readings: map[plan.Model]*reading{},
+		origin: func(d plan.Digest) (plan.Digest, plan.VariantName) { return d, "" },
+		pins:   map[plan.Digest]pin{}, fetches: map[plan.Digest]*fetch{}, readings: map[plan.Model]*reading{},
 	}
 }
 
@@ -253,7 +256,7 @@ func (s *shelf) fetch(ctx context.Context, model plan.Model, f *fetch) {
 	}
 	options := modelstore.FetchOptions{Sources: func() []modelstore.Source { return s.sources }, Progress: report}
 	for warned := false; ; warned = true {
-		err := s.store.Fetch(ctx, model, options)
+		err := s.obtain(ctx, model, options)
 		report(0, err)
 		if err == nil || !clock.Sleep(ctx, repairInterval) {
 			break
@@ -265,6 +268,23 @@ func (s *shelf) fetch(ctx context.Context, model plan.Model, f *fetch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f.ended = true
+}
+
+// obtain derives a variant from this replica's copy of the whole, and copies any other model from the other replicas.
+func (s *shelf) obtain(ctx context.Context, model plan.Model, options modelstore.FetchOptions) error {
+	whole, variant := s.origin(model.Digest)
+	if variant == "" {
+		return s.store.Fetch(ctx, model, options)
+	}
+	for !s.store.Has(whole) {
+		if !clock.Sleep(ctx, repairInterval) {
+			return ctx.Err()
+		}
+	}
+	s.receiving.RLock()
+	defer s.receiving.RUnlock()
+	_, err := s.store.DeriveVariant(ctx, whole, variant)
+	return err
 }
 
 // scrub reads every model now and then, so that damage is repaired while the other replicas still have sound copies.

@@ -35,11 +35,15 @@ func (s *Store) ReadFile(digest plan.Digest, path string) (contents []byte, _ er
 
 // Derive stores a copy of a stored model with other contents in one file, as Receive would.
 func (s *Store) Derive(ctx context.Context, digest plan.Digest, path string, contents []byte) (plan.Model, error) {
+	return s.derive(ctx, digest, func(stored *Upload) (*Upload, error) { return stored.With(path, contents) })
+}
+
+func (s *Store) derive(ctx context.Context, digest plan.Digest, edit func(*Upload) (*Upload, error)) (plan.Model, error) {
 	stored, err := s.Scanned(digest)
 	if err != nil {
 		return plan.Model{}, err
 	}
-	edited, err := stored.With(path, contents)
+	edited, err := edit(stored)
 	if err != nil {
 		return plan.Model{}, err
 	}

@@ -57,3 +57,15 @@ func (vs Variants) On(line fleet.Line, nodes []fleet.Node) (names []VariantName)
 	slices.Sort(names)
 	return names
 }
+
+// Mixed returns the variants that the line can run in shadow, if there are several. The line's own labels must cover each.
+func (vs Variants) Mixed(line fleet.Line) []VariantName {
+	if len(vs) == 0 {
+		return nil
+	}
+	names := vs.On(line, slices.DeleteFunc(slices.Clone(line.Nodes), func(n fleet.Node) bool { return n.OneSlot || n.Maintenance }))
+	if len(names) < 2 {
+		return nil
+	}
+	return names
+}

@@ -37,6 +37,7 @@ func (l layout) defaultWaves() []WaveSpec {
 	var waves []WaveSpec
 	canaries := l.pickCanaries(plants, compare)
 	if compare && len(canaries) > 0 {
+		canaries = withEachVariant(l, plants, canaries)
 		waves = append(waves, WaveSpec{On: canaries, Shadow: true, Probe: true}, l.shadowWave(plants, canaries))
 	} else {
 		canaries = l.pickCanaries(plants, false)

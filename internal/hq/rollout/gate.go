@@ -16,6 +16,8 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 		Version: r.Version, Criteria: r.Spec.Gate, Waves: s.GateWaves(r, t), Wave: r.Wave(),
 		Overruled: r.Overruled, PassedBefore: r.PassedBefore,
 	}
+	variants := PlanVariants(s, r.Version)
+	in.VariantsAwaited = VariantsAwaited(s, r)
 	in.Holds, in.Lifted = s.HoldsOn(r.Release)
 	for _, h := range in.Holds {
 		if s.BeyondLabels(h) {
@@ -44,7 +46,8 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 					ID: line.ID, First: place.First, Shadow: place.Live > r.Wave(), Queued: queued, Split: place.Split,
 					Excused: !awaited(line, excused), Withdrawn: withdrawn,
 					Optional: !required[line.ID], ServesNext: place.Live == r.Wave()+1 || inQueue, NoLabels: p.NoLabels || stays(line.ID),
-					Cleared: slices.Contains(r.Cleared, line.ID), LossAccepted: slices.Contains(r.LossAccepted, line.ID),
+					OwesVariants: len(variants.Mixed(line)) > 0 && r.Spec.Gate.MaxRecallDrop != nil,
+					Cleared:      slices.Contains(r.Cleared, line.ID), LossAccepted: slices.Contains(r.LossAccepted, line.ID),
 				})
 			}
 		}

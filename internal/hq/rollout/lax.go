@@ -133,6 +133,5 @@ func (l layout) skipsCanaries(t *Targets) string {
 
 // shareWeights reports whether two versions of one model name have the same files, or differ only beside their weights.
 func (s *State) shareWeights(a, b plan.Version) bool {
-	weights := s.Models[a].Needs.Weights
-	return s.SameFiles(a, b) || s.NameOf(a) == s.NameOf(b) && weights != plan.Digest{} && weights == s.Models[b].Needs.Weights
+	return s.SameFiles(a, b) || s.NameOf(a) == s.NameOf(b) && s.Models[a].Needs.SharesWeights(s.Models[b].Needs)
 }

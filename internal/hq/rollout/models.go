@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"kestrel/internal/api"
@@ -131,12 +132,13 @@ func (d *draft) publish(m api.ModelRecord) error {
 			d.detail("it keeps the metadata that it was published with")
 		}
 		return nil
-	case known && (old.Model != m.Model || old.Proven && !maps.EqualFunc(old.Needs.Tags, m.Needs.Tags, slices.Equal)):
+	case known && (old.Model != m.Model || !reflect.DeepEqual(old.Needs.Variants, m.Needs.Variants) || old.Needs.Bundled.Digest != m.Needs.Bundled.Digest ||
+		old.Proven && !maps.EqualFunc(old.Needs.Tags, m.Needs.Tags, slices.Equal)):
 		d.raise() // plans may name it, and its chunks are now cut differently, or its tags show it to be a former product's
 	}
 	d.needLevel(m.Needs.Level(), "a version with a runner or variants")
 	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
-	m.Proven, m.Stopgap = old.Proven, old.Stopgap
+	m.Proven, m.Stopgap, m.Bases = old.Proven, old.Stopgap, old.Bases
 	if m.Generation = max(1, d.Files(v).Generation); m.From != "" && old.From == "" && !d.IsWithdrawn(v) {
 		m.Generation = max(m.Generation, d.nextGeneration(m.From))
 	}
@@ -211,12 +213,16 @@ func (s *State) Keep() []plan.Model {
 	return keep
 }
 
-// KeepUnordered is Keep in any order and with repeats, for a replica that asks every second.
+// KeepUnordered is Keep in any order and with repeats, for a replica that asks every second. It adds the variants, which
+// derive from those.
 func (s *State) KeepUnordered() []plan.Model {
 	keep := make([]plan.Model, 0, len(s.Models))
 	for _, m := range s.Models {
 		if !m.Deleted {
 			keep = append(keep, m.Bytes())
+			for _, variant := range m.Needs.Variants {
+				keep = append(keep, variant.Model)
+			}
 		}
 	}
 	return keep

@@ -65,6 +65,9 @@ func (c PlanWaves) decide(d *draft) error {
 	}
 	waves := slices.Clone(planned.Spec.Waves)
 	waves[0].Approve = r.Spec.Waves[0].Approve || waves[0].Approve && len(waves) < len(r.Spec.Waves) && !r.DefaultWaves
+	if r.Untested = planned.Untested; len(r.Untested) > 0 {
+		waves[approvingWave(planned, t)-1].Approve = true
+	}
 	r.Spec.Waves, r.Unplanned, r.PastFirst = waves, false, r.PastFirst || planned.PastFirst
 	d.raise()
 	d.save(r)

@@ -20,6 +20,7 @@ func (s *State) ReleaseReport(v plan.Version, figures quality.Log, now time.Time
 		Cluster: s.Cluster, Model: s.Models[v], Made: now.UTC(), Withdrawn: s.IsWithdrawn(v), File: run.Spec.text(), Gate: criteriaText(run.Spec.Gate),
 		Started: run.Started, Emergency: run.Spec.Emergency, Waived: run.WaivedWaves, Overruled: run.Overruled, Excused: run.Excused, Skipped: run.Skipped,
 	}
+	r.Runner, r.Variants = s.Runners.NameOf(r.Model.Needs.Bundled), DescribeVariants(s, v)
 	for _, e := range s.History {
 		if e.Version != v && !slices.ContainsFunc(e.Moves, func(m api.Move) bool { return m.Version == v }) {
 			continue

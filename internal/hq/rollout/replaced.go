@@ -72,10 +72,11 @@ func (d *draft) keepVersions(replaced *State, void usurped) {
 			d.detail("%s is dropped, since %s had no right to publish it", v, m.By)
 		case known:
 			m.Proven, m.Stopgap, m.Generation, m.Used = ours.Proven, ours.Stopgap, ours.Generation, d.entry.Seq
+			m.Bases = ours.Bases
 			d.saveModel(m)
 		default:
 			// Its rollouts are gone, so it has passed no gate.
-			m.Proven, m.Stopgap, m.Used = false, false, d.entry.Seq
+			m.Proven, m.Stopgap, m.Bases, m.Used = false, false, nil, d.entry.Seq
 			d.saveModel(m)
 			if v != theirs {
 				d.detail("the files that HQ had under the name %s are now %s, since others have that name", theirs, v)

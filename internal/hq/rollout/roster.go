@@ -63,8 +63,11 @@ func (c ApplyFleet) decide(d *draft) error {
 	if orphans := d.retarget(func(t fleet.TrackID) bool { return len(before.Good.Of(t)) == 0 }); len(orphans) > 0 {
 		return refused("this would leave the rollout of %s with no required node, and so no evidence: cancel it first", orphans[0].Version)
 	}
-	if err := c.checkTwoPeople(d, &before); err != nil {
+	if err := cmp.Or(checkRosterFits(d, &before), c.checkTwoPeople(d, &before)); err != nil {
 		return err
+	}
+	for _, v := range c.AllInitials() {
+		vouchInitial(d, &before, v)
 	}
 	d.forgetRetired(&before)
 	d.sayShortRetention(&before)

@@ -162,10 +162,23 @@ func runnersOf(s *State, v plan.Version) (runners []plan.Runner) {
 	return runners
 }
 
+// nameSameRunner tells of the versions that stay although they share a runner with v. Only a person knows whether that was the fault.
+func nameSameRunner(d *draft, v plan.Version) {
+	for _, r := range runnersOf(&d.State, v) {
+		gone := func(other plan.Version) bool { return other == v || d.IsWithdrawn(other) || d.Models[other].Deleted }
+		if others := without(versionsWith(&d.State, r.Digest), gone); len(others) > 0 {
+			d.detail("the runner %s is also in %s: if that was the fault, roll those back too, and run kestrel runner forbid %[1]s", r.Name, prose.List(others, mostNamed))
+		}
+	}
+}
+
 // describeFiles adds to a plan what runs the version.
 func describeFiles(s *State, p *plan.Plan, v plan.Version) {
 	if s.Models[v].Needs.Level() == 0 {
 		return
+	}
+	if variants := PlanVariants(s, v); len(variants) > 0 {
+		p.Variants = overlay(p.Variants, map[plan.Version]plan.Variants{v: variants})
 	}
 	if runners := runnersOf(s, v); len(runners) > 0 {
 		p.Runners = overlay(p.Runners, map[plan.Version][]plan.Runner{v: runners})

@@ -58,6 +58,9 @@ func (c Start) decide(d *draft) error {
 	if note := MaintenanceNote(&d.State, r, t); note != "" {
 		d.detail("%s", note)
 	}
+	if note := UntestedNote(r, t); note != "" {
+		d.detail("%s", note)
+	}
 	if opening := d.Opening(r, nil, d.clocks); !opening.Allowed() {
 		d.detail("%s", opening)
 	} else if !r.NeedsApproval() && !r.Unplanned {
@@ -199,6 +202,9 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 	}
 	l := s.layout(r)
 	t := l.targets(&Targets{}, func(fleet.LineID) bool { return true })
+	if err := checkFit(s, r.Version, t); err != nil && !spec.started {
+		return nil, nil, err
+	}
 	checks := []func(*Targets, int) error{l.checkLines, l.checkRequire, l.checkStrata}
 	if again || spec.started {
 		// The file was sound. Where its required lines are finished or gone, the plant's others in the wave take their place.
@@ -211,6 +217,7 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 			}
 		}
 	}
+	askForUntested(s, r, t)
 	r.Spec.at, r.Spec.Running, r.Spec.allRun, r.Spec.started = nil, nil, false, false
 	r.SentBack = len(l.goingBack(t)) > 0 || s.reliedOn(r.Version) || spec.ByPublisher && spec.Gate.OwnLimits() && s.proven(r.Version)
 	return r, t, s.checkVacant(r, t)

@@ -148,6 +148,8 @@ type Rollout struct {
 	Overruled []plan.Ground `json:"overruled,omitempty"`
 	// OwnPause says that only its starter has paused it, who may then resume it without a second person.
 	OwnPause bool `json:"own_pause,omitempty"`
+	// Untested lists the variants that no required node can compare before they serve. An approval lets them.
+	Untested []plan.VariantName `json:"untested_variants,omitempty"`
 	// Excused lists what an operator has freed from being required.
 	Excused []fleet.Scope `json:"excused,omitempty"`
 	// Skipped lists what an operator has taken out of the rollout. Unlike the file's exceptions, it may have run the version.

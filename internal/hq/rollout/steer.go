@@ -75,6 +75,7 @@ func (d *draft) end(r Rollout, phase api.Phase, why string) {
 
 // promote makes the candidate a passed release of all of the rollout's lines, and a taken one of those that serve it.
 func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch) {
+	vouchForWave(d, &r, len(r.Spec.Waves)+1)
 	t, criteria := d.Targets[r.Version], r.Spec.Gate
 	if slices.Contains(r.Overruled, plan.GroundFalseRejectRise) {
 		criteria.MaxFalseRejectRise = new(1.0)
@@ -318,6 +319,7 @@ func (d *draft) begin(r Rollout, wave int) {
 		r.Began = append(slices.Clip(r.Began), d.raise())
 	}
 	d.save(&r)
+	vouchForWave(d, &r, wave)
 }
 
 // noteReached adds to each rollout's record the lines that have its version once the change is made, and those that have left.

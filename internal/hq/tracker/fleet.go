@@ -296,7 +296,7 @@ func (t *Tracker) agents(s *rollout.State, id fleet.PlantID, now time.Duration) 
 }
 
 func (t *Tracker) delivery(s *rollout.State, r *rollout.Rollout, roster fleet.Plant) api.Delivery {
-	d := api.Delivery{Version: r.Version, Size: s.Models[r.Version].Size}
+	d := api.Delivery{Version: r.Version, Size: plantSize(s, r.Version, &roster)}
 	for _, g := range t.plant(roster.ID).agents {
 		if slices.Contains(g.OnDisk, r.Version) {
 			d.Have = d.Size

@@ -42,7 +42,7 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 		_, reached := targets.Lines[line.ID]
 		return reached
 	})
-	t.checkPrograms(&unmet, v, needs, reported, unheard, ", or list those lines under except")
+	t.checkPrograms(&unmet, s, s.Fleet, v, reported, unheard, ", or list those lines under except")
 	if begun { // the answer to the first request may have been lost
 		return Unmet{Warnings: unmet.Warnings}
 	}
@@ -61,7 +61,7 @@ func (t *Tracker) cannotRun(s *rollout.State, v plan.Version, roster *fleet.File
 		return chosen(line.ID) && needs.Tags.Fits(line.Tags) && line.Lists(s.NameOf(v))
 	})
 	var unmet Unmet
-	t.checkPrograms(&unmet, v, needs, reported, unheard, "")
+	t.checkPrograms(&unmet, s, roster, v, reported, unheard, "")
 	if unmet.Refusal != nil {
 		return append(unmet.Warnings, strings.TrimPrefix(unmet.Refusal.Error(), rollout.ErrRefused.Error()+": "))
 	}
@@ -106,15 +106,23 @@ func (t *Tracker) CannotRunTo(after *rollout.State, to plan.Version) []string {
 }
 
 // checkPrograms ends each remedy with otherwise.
-func (t *Tracker) checkPrograms(unmet *Unmet, v plan.Version, needs api.ModelNeeds, reported, unheard []fleet.NodeID, otherwise string) {
-	if len(unheard) > 0 && (needs.Runner != "" || needs.JPEGHelper) {
+func (t *Tracker) checkPrograms(unmet *Unmet, s *rollout.State, roster *fleet.File, v plan.Version, reported, unheard []fleet.NodeID, otherwise string) {
+	needs := s.Models[v].Needs
+	onHost := slices.ContainsFunc(needs.Each(), func(v api.VariantNeeds) bool { return v.Runner != "" })
+	if len(unheard) > 0 && (onHost || needs.JPEGHelper) {
 		unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("HQ has no report from %s, and cannot tell whether they have the programs that %s needs", prose.Some(unheard), v))
 	}
-	if needs.Runner != "" {
-		t.checkRunner(unmet, v, needs.Runner, reported, otherwise)
+	nodes := byVariant(needs, roster, reported)
+	for _, variant := range needs.Each() {
+		if variant.Runner != "" {
+			t.checkRunner(unmet, v, variant.Runner, nodes[variant.Name], otherwise)
+		}
+		if variant.Bundled.Exists() {
+			t.checkArchs(unmet, v, variant.Bundled, nodes[variant.Name], otherwise)
+		}
 	}
-	if needs.Bundled.Exists() {
-		t.checkArchs(unmet, v, needs.Bundled, reported, otherwise)
+	if unfit := nodes[""]; len(needs.Variants) > 0 && len(unfit) > 0 {
+		unmet.Warnings = append(unmet.Warnings, rollout.UnfitWords(s, v, unfit))
 	}
 	if needs.JPEGHelper {
 		t.checkJPEG(unmet, v, reported, otherwise)

@@ -21,17 +21,18 @@ type blindSpot struct {
 }
 
 const (
-	noLabels      = "the plant sends no labels"
-	noEarlier     = "%s has no earlier version there to be compared with"
-	notCompared   = "%s was chosen without a comparison: by a rollback, or by a rollout file with max_recall_drop off"
-	sentBack      = "a rollout went back to %s, and it is not compared with its successor"
-	oneSlot       = "each node has one slot, so none gives a second opinion"
-	noSlot        = "%s has no second opinion for want of a slot: raise slots in the fleet file"
-	noSecond      = "no node gives a second opinion on %s: that takes one that came to it from the version before, and has not fallen back since"
-	inShadow      = "no node gives a second opinion on %s while the next version runs in shadow there"
-	notHeard      = "there is no fresh report, so HQ cannot tell: a plant that is cut off watches alone"
-	tooFewLabels  = "fewer than ten labels that count have come in the last day of production since %s was promoted: label the parts that either version rejects, good ones too"
-	notServingYet = "no node serves %s"
+	noLabels       = "the plant sends no labels"
+	noEarlier      = "%s has no earlier version there to be compared with"
+	notCompared    = "%s was chosen without a comparison: by a rollback, or by a rollout file with max_recall_drop off"
+	sentBack       = "a rollout went back to %s, and it is not compared with its successor"
+	oneSlot        = "each node has one slot, so none gives a second opinion"
+	oneSlotVariant = "a variant of %s has only nodes with one slot there, so it gets no second opinion"
+	noSlot         = "%s has no second opinion for want of a slot: raise slots in the fleet file"
+	noSecond       = "no node gives a second opinion on %s: that takes one that came to it from the version before, and has not fallen back since"
+	inShadow       = "no node gives a second opinion on %s while the next version runs in shadow there"
+	notHeard       = "there is no fresh report, so HQ cannot tell: a plant that is cut off watches alone"
+	tooFewLabels   = "fewer than ten labels that count have come in the last day of production since %s was promoted: label the parts that either version rejects, good ones too"
+	notServingYet  = "no node serves %s"
 )
 
 // blindSpot says why nothing watches a line that may be judging parts.
@@ -80,6 +81,8 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 		return blindSpot{noEarlier, release.Version}
 	case !some(func(n *account.Node) bool { return !n.OneSlot }):
 		return blindSpot{words: oneSlot}
+	case hasUncomparedVariant(s, release.Version, p, line.ID):
+		return blindSpot{oneSlotVariant, release.Version}
 	case line.NoSlot():
 		return blindSpot{noSlot, release.Version}
 	case some(compares):

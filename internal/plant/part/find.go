@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -194,3 +195,11 @@ func (l Label) Result() string {
 
 // ReceivedAt returns Received as a time.
 func (l Label) ReceivedAt() time.Time { return time.UnixMilli(l.Received) }
+
+// JudgedBy names the version, with its variant and its own runner if it has those.
+func (v Verdict) JudgedBy() string {
+	if files := slices.DeleteFunc([]string{string(v.Variant), v.Runner}, func(name string) bool { return name == "" }); len(files) > 0 {
+		return string(v.Version) + " (" + strings.Join(files, ", ") + ")"
+	}
+	return string(v.Version)
+}

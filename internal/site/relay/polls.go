@@ -115,7 +115,7 @@ func (a *Agent) Answer(now time.Duration, h WaitingPoll) (answer poll.Answer, du
 	p := h.poll
 	memory := &a.memory.Memory
 	f := memory.Line(p.Report.ID.Line(), p.Withdrawn...)
-	answer = poll.Answer{Beacon: a.link.last.Beacon, OnDisk: a.stock.onDisk}
+	answer = poll.Answer{Beacon: a.link.last.Beacon, OnDisk: a.onDiskFor(p.Report.ID)}
 	answer.View = poll.View{Boot: a.boot, Epoch: memory.Epoch(), Settled: now >= a.Settles(), Tenure: a.link.last.Tenure}
 	// These three are news only as far as addProtocols says.
 	answer.View.Orders, answer.View.Addresses, answer.View.Rival = p.Seen.Orders, p.Seen.Addresses, p.Seen.Rival

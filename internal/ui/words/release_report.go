@@ -25,6 +25,10 @@ func Release(r api.ReleaseReport, when func(time.Time) string) []Fact {
 		{"Model", fmt.Sprintf("%s of %s, published %s by %s", m.Version, m.Name, when(m.Published), m.By)},
 		{"Digest", m.Digest.String()},
 	}
+	if r.Runner != "" {
+		facts = append(facts, Fact{"Runner", r.Runner})
+	}
+	facts = append(facts, Variants(r.Variants)...)
 	for _, key := range slices.Sorted(maps.Keys(m.Metadata)) {
 		facts = append(facts, Fact{"Metadata", key + "=" + m.Metadata[key]})
 	}
@@ -71,6 +75,11 @@ func exceptions(r api.ReleaseReport) (all []string) {
 	}
 	for _, u := range r.Ungated {
 		all = append(all, fmt.Sprintf("no gate tested it on %s (%s)", allScopes(u.On), cmp.Or(ungatedWords[u.Basis], string(u.Basis))))
+	}
+	for _, v := range r.Variants {
+		if v.Basis != api.VariantPassed && len(v.Lines) > 0 {
+			all = append(all, fmt.Sprintf("the variant %s %s", v.Name, variantBases[v.Basis]))
+		}
 	}
 	for _, e := range r.Events {
 		if e.Action == api.ActionLiftHold && e.Request != "" {
