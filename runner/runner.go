@@ -27,6 +27,9 @@ const (
 	EnvCandidate = "KESTREL_CANDIDATE"
 	// EnvBundled is set to 1 for a runner that has come in the model's folder. It should then use no library of the host's in place of its own.
 	EnvBundled = "KESTREL_BUNDLED"
+	// EnvCache names a folder for what a runner compiles from this model. The node keeps it as long as the model, and empties
+	// it after a load that has failed. It is not set if the disk has no room for it.
+	EnvCache = "KESTREL_CACHE"
 	// NumberSize is the length of the number that starts each part's frame and its reply, once a runner has agreed to that.
 	NumberSize = 8
 	// MaxFrame is the most bytes in a frame, besides that number.

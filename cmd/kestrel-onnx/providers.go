@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 
 	ort "github.com/yalue/onnxruntime_go"
 
 	"kestrel/internal/node/runtime/onnxfile"
+	"kestrel/runner"
 )
 
 // useProvider makes a session run on the provider that the model names, or fails.
@@ -26,11 +28,11 @@ func useProvider(session *ort.SessionOptions, options onnxfile.Options) error {
 		if id, named := options.ProviderOptions["device_id"]; named {
 			sameDevice["device_id"] = id
 		}
-		if err = appendTensorRT(session, options.ProviderOptions); err == nil {
+		if err = appendTensorRT(session, withCache(options.ProviderOptions, "trt_engine_cache_path", "trt_engine_cache_enable")); err == nil {
 			err = appendCUDA(session, sameDevice)
 		}
 	case "openvino":
-		err = session.AppendExecutionProviderOpenVINO(options.ProviderOptions)
+		err = session.AppendExecutionProviderOpenVINO(withCache(options.ProviderOptions, "cache_dir"))
 	default:
 		err = errors.New("this kestrel-onnx does not know it")
 	}
@@ -42,6 +44,19 @@ func useProvider(session *ort.SessionOptions, options onnxfile.Options) error {
 	}
 	// ONNX Runtime would give the CPU whatever the provider does not take, which can be the whole model.
 	return session.AddSessionConfigEntry("session.disable_cpu_ep_fallback", "1")
+}
+
+// withCache has a provider keep what it compiles in the node's folder for that, unless the model's options say otherwise.
+func withCache(options map[string]string, folder string, switches ...string) map[string]string {
+	all := map[string]string{}
+	if cache := os.Getenv(runner.EnvCache); cache != "" {
+		all[folder] = cache
+		for _, name := range switches {
+			all[name] = "1"
+		}
+	}
+	maps.Copy(all, options)
+	return all
 }
 
 func appendCUDA(session *ort.SessionOptions, settings map[string]string) error {

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
@@ -34,8 +35,12 @@ func (v *plantView) coversVariants(line *lineView) bool {
 	})
 }
 
-// weighVariants returns what the plant's labels have shown of a release's variants.
-func (v *plantView) weighVariants() health.VariantEvidence {
+// Variants returns what the plant's labels have shown of a release's variants.
+func (w *Watch) Variants(r *Release, now time.Time) health.VariantEvidence {
+	if len(r.Variants) == 0 {
+		return health.VariantEvidence{}
+	}
+	v := w.view(r, now)
 	found, c := health.VariantEvidence{Version: v.Version, Since: v.Since}, v.criteria()
 	for i := range v.lines {
 		if line := &v.lines[i]; v.Running != nil && len(line.Mixed) > 0 && v.coversVariants(line) {
@@ -45,7 +50,7 @@ func (v *plantView) weighVariants() health.VariantEvidence {
 	if c.MaxRecallDrop == nil {
 		return found
 	}
-	for _, name := range v.Release.Variants {
+	for _, name := range r.Variants {
 		own := record{Tally: v.pool(func(line *lineView) health.Tally { return line.ofVariant(name) })}
 		if own.Labels > 0 && own.passesAlone(c) && own.oddsOfLoss(plantLevel.allowing(v.allowed)) < suspicion {
 			found.Passed = append(found.Passed, name)

@@ -12,6 +12,7 @@ const (
 	LineMatesDisagree Impairment = "mates_disagree"
 	ScoresMoved       Impairment = "scores_moved"
 	LateVerdicts      Impairment = "late_verdicts"
+	SlowFallback      Impairment = "slow_fallback"
 	StandIn           Impairment = "stand_in"
 	UnconfirmedPlan   Impairment = "unconfirmed_plan"
 	UnpassedVariant   Impairment = "unpassed_variant"
@@ -24,6 +25,7 @@ var impairmentWords = map[Impairment]string{
 	LineMatesDisagree: "the model gives the same inputs other scores than on a line mate, so nodes without a majority mark their verdicts reinspect: compare their processors, GPUs and runners",
 	ScoresMoved:       "a changed runner or driver gives a version other scores than before, so its verdicts are marked reinspect and the gate leaves out those parts: undo the change, or see kestrel node forget-scores",
 	LateVerdicts:      "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
+	SlowFallback:      "a rollback would come too late, because the fallback is not loaded, and would take minutes to load or compile: give the node a second slot, or its runner a cache",
 	StandIn:           "all verdicts are marked reinspect, because another version stands in: the node's release fails on the line's parts or is too slow for them, or neither it nor its baseline runs there",
 	UnconfirmedPlan:   "all verdicts are marked reinspect, because too few machines have answered since the node's start to rule out a missed rollback: bring back the link or both agents, or see kestrel plant start-node",
 	UnpassedVariant:   "all verdicts are marked reinspect, because the node's variant has passed no gate: label the parts that either version rejects until it has, or ship a new version",

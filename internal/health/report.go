@@ -46,7 +46,8 @@ type Agent struct {
 	Unwatched []fleet.LineID `json:"unwatched,omitempty"`
 	Ended     []EndedAlarm   `json:"ended_alarms,omitempty"`
 	// Lifts lists the holds of the plant and its lines that their labels have cleared.
-	Lifts []plan.Hold `json:"lifts,omitempty"`
+	Lifts    []plan.Hold       `json:"lifts,omitempty"`
+	Variants []VariantEvidence `json:"variants,omitempty"`
 	// Suspects lists the nodes and variants that alone show a loss.
 	Suspects plan.Suspects `json:"suspects,omitempty"`
 	// TotalsSerial rises with each change to the totals of labels that it may tell.

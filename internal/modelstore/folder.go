@@ -21,6 +21,7 @@ const sealFormat = 1
 //
 //	manifest.json   the manifest's exact bytes
 //	files/          the model as it was published; chunks are written straight into place
+//	local/          what this machine has made of the model, such as a compiled engine; never checked or sent
 //	complete        the seal: written once every chunk is there
 //
 // No record says which chunks a partial download has. Their hashes do, and cannot be out of date after a power cut.

@@ -108,6 +108,11 @@ func (s *Store) Model(digest plan.Digest) (plan.Model, bool) {
 // Dir returns the folder that has the model's files, and nothing else, while Has is true.
 func (s *Store) Dir(digest plan.Digest) string { return s.folder(digest).files() }
 
+// Beside returns a folder for what a machine makes of the model. It need not exist yet, and is removed with the model.
+func (s *Store) Beside(digest plan.Digest) string {
+	return filepath.Join(string(s.folder(digest)), "local")
+}
+
 // Verify reads every byte of the model. If it returns ErrDamaged, Has is false.
 func (s *Store) Verify(ctx context.Context, model plan.Model) error {
 	e := s.lookup(model.Digest)

@@ -87,6 +87,9 @@ func (n *node) addImpairments(now time.Duration, report *health.Node) {
 		if n.orders.Duties[track.Model].Unpassed {
 			track.Impairments = append(track.Impairments, health.UnpassedVariant)
 		}
+		if n.slowFallbacks[track.Model] {
+			track.Impairments = append(track.Impairments, health.SlowFallback)
+		}
 		if n.hasMovedScores(track.Model) {
 			track.Impairments = append(track.Impairments, health.ScoresMoved)
 		}

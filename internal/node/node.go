@@ -64,6 +64,7 @@ type node struct {
 	scoring        scoring
 	timer          *time.Timer
 	lineMateScores lineMateScores
+	slowFallbacks  map[fleet.ModelName]bool
 	misnamed       misnamed
 	// awake is when the node last ran, and thawing says that it holds its verdicts back after a freeze.
 	awake   time.Duration
@@ -200,6 +201,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	})
 	workers.Go(func() { n.servingChanged.Follow(ctx, n.protectServing) })
 	workers.Go(func() { n.ownScores.run(ctx) })
+	workers.Go(func() { n.watchFallbacks(ctx) })
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
 	workers.Go(func() { n.survey.Run(ctx) })

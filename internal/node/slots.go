@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
@@ -136,23 +137,28 @@ func (n *node) loadAndVerify(ctx context.Context, load swap.Load) (runtime.Model
 			return nil, err
 		}
 	}
-	start := runtime.Load
-	if load.Candidate {
-		start = runtime.LoadCandidate
-	}
+	own := n.compiled(load.Model.Digest)
 	loading, endLoad := context.WithCancel(ctx)
 	n.background.Go(func() {
 		if clock.Sleep(loading, slowLoad) && errors.Is(n.Store.Verify(loading, load.Model), modelstore.ErrDamaged) {
 			endLoad()
 		}
 	})
-	loaded, err := start(loading, n.Store.Dir(load.Model.Digest), n.id)
+	began, compiles := clock.Now(), own.mustCompile()
+	loaded, err := runtime.Loading{Candidate: load.Candidate, Cache: own.cache()}.Load(loading, n.Store.Dir(load.Model.Digest), n.id)
 	endLoad()
 	if damage := n.Store.Verify(ctx, load.Model); damage != nil && (err == nil || errors.Is(damage, modelstore.ErrDamaged)) {
 		if err == nil {
 			_ = loaded.Close() // the damage is the error that matters
 		}
 		return nil, damage
+	}
+	switch took := clock.Now() - began; {
+	case err == nil:
+		n.background.Go(func() { own.note(took, loaded.Runner(), compiles) })
+	case ctx.Err() == nil:
+		// What a power cut has left half written would otherwise fail every load.
+		_ = os.RemoveAll(own.cache())
 	}
 	return loaded, err
 }

@@ -186,7 +186,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	s.reportAlarms(&e.Report.Agent)
 	totalsChecked := s.ledger.Told.Checked()
 	e.Report.Agent.Lifts, e.Report.Agent.TotalsSerial = s.ledger.Lifts(), s.ledger.Told.Serial()
-	e.Report.Agent.Suspects = s.ledger.Suspects()
+	e.Report.Agent.Suspects, e.Report.Agent.Variants = s.ledger.Suspects(), s.ledger.Variants()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
 	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, WantTerms: e.WantTerms, KeysTold: plan.RunID(s.spares.toldRun.Load())}

@@ -29,6 +29,7 @@ func (room *Room) funcs() template.FuncMap {
 		"order": words.Order, "nodeTone": words.NodeTone, "agent": words.Agent, "some": prose.List[fleet.Scope], "someLines": prose.List[fleet.LineID],
 		"defectsNeeded": words.DefectsNeeded, "minutes": words.Minutes, "parts": words.Parts, "reportLine": words.ReportLine, "evidenceTitle": words.EvidenceTitle,
 		"referenceScope": words.ReferenceScope, "referenceResult": words.ReferenceResult,
+		"variants":      words.Variants,
 		"onlyInShadow":  onlyInShadow,
 		"waveStanding":  words.WaveStanding,
 		"qualityCaveat": func() string { return words.QualityCaveat },

@@ -20,7 +20,7 @@ func liftOnLabels(v plan.Version, holds []plan.Hold) rollout.Request {
 	return rollout.Request{By: api.ByGate, Reason: "labels on the parts since the hold show that the version is within its limits", Command: rollout.LiftHolds{Version: v, Holds: holds}}
 }
 
-// liftsDue returns the lifts that plants ask for. Only a fresh agent counts.
+// liftsDue returns the lifts that plants ask for, after the passes of variants that those may need. Only a fresh agent counts.
 func (t *Tracker) liftsDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
 	byVersion := map[plan.Version][]plan.Hold{}
 	for id, p := range t.plants {
@@ -38,7 +38,7 @@ func (t *Tracker) liftsDue(s *rollout.State, now time.Duration) (due []rollout.R
 	for _, v := range slices.Sorted(maps.Keys(byVersion)) {
 		due = append(due, liftOnLabels(v, byVersion[v]))
 	}
-	return due
+	return append(t.variantPassesDue(s, now), due...)
 }
 
 func (t *Tracker) extensionsDue(s *rollout.State) []rollout.Request {

@@ -1,13 +1,44 @@
 package tracker
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
+
+// variantPassesDue returns the passes of variants that plants have found. Only a fresh agent counts.
+func (t *Tracker) variantPassesDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
+	for _, id := range slices.Sorted(maps.Keys(t.plants)) {
+		for _, g := range t.plants[id].agents {
+			if len(g.Variants) == 0 || !t.contact(s, t.plants[id], g.taken, now).Fresh() {
+				continue
+			}
+			for _, found := range g.Variants {
+				for _, name := range found.Passed {
+					if pass := (rollout.PassVariant{Version: found.Version, Variant: name, Plant: id}); pass.Due(s) {
+						due = append(due, rollout.Request{By: api.ByGate, Command: pass})
+					}
+				}
+			}
+		}
+	}
+	return due
+}
+
+// variantsCovered reports whether an agent has last said that the line's labels cover each of its variants.
+func (t *Tracker) variantsCovered(r plan.Release, line fleet.LineID) bool {
+	return slices.ContainsFunc(t.plant(line.Plant()).agents, func(g *agent) bool {
+		return slices.ContainsFunc(g.Variants, func(found health.VariantEvidence) bool {
+			return found.Version == r.Version && found.Since == r.Since && slices.Contains(found.Covered, line)
+		})
+	})
+}
 
 // byVariant sorts nodes by what runs the model on them. Those that fit no variant are under "" of a model that has some.
 func byVariant(needs api.ModelNeeds, roster *fleet.File, nodes []fleet.NodeID) map[plan.VariantName][]fleet.NodeID {

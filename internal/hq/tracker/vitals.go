@@ -30,7 +30,12 @@ func (t *Tracker) NodeDetail(s *rollout.State, id fleet.NodeID, now time.Duratio
 		return api.NodeDetail{}, err
 	}
 	detail := api.NodeDetail{NodeStatus: view.Nodes[0], Build: n.Build, Runners: n.Runners}
+	for line := range s.Fleet.Lines(fleet.Scope(id.Line())) {
+		variant, _ := s.Models[detail.Version].Needs.On(line.TagsOf(id))
+		detail.Variant, detail.Runner = variant.Name, s.Runners.NameOf(variant.Bundled)
+	}
 	if n.vitals.Boot == n.Boot {
+		detail.Arch = n.vitals.Arch
 		detail.Usage, detail.Failure, detail.RunnerVersion = n.vitals.Usage, n.vitals.Failure, n.vitals.RunnerVersion
 	}
 	return detail, nil

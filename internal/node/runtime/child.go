@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	goruntime "runtime"
 	"time"
 
@@ -38,12 +39,15 @@ type child struct {
 	runner       Runner
 }
 
-func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
+func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, how Loading) (Model, error) {
 	command, err := s.command(dir)
 	if err != nil {
 		return nil, err
 	}
-	e := s.on(node)
+	e, candidate := s.on(node), how.Candidate
+	if cache, err := filepath.Abs(how.Cache); how.Cache != "" && err == nil {
+		command.Env = append(command.Env, runner.EnvCache+"="+cache)
+	}
 	if candidate {
 		command.Env = append(command.Env, runner.EnvCandidate+"=1")
 	}

@@ -34,6 +34,8 @@ type childSpec struct {
 	random bool
 	// provider is what an ONNX model runs on, or empty for the CPU.
 	provider string
+	// all has the model's variants, of which this is the first.
+	all []variant
 	// text is the file, and fields its top level, so that a fault found later can name its line.
 	text   []byte
 	fields map[string]yamlfile.Value
@@ -50,9 +52,19 @@ func validRuntime(name string) bool {
 	return name != "" && len(name) <= 32 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") == ""
 }
 
-func readChild(root yamlfile.Value, runtime string, text []byte) *childSpec {
+func readChild(root yamlfile.Value, text []byte) *childSpec {
 	f := root.Fields("runtime", "runner", "file", "decoder", "input", "inputs", "output", "return", "overrides", "tags", "random", "options")
-	s := &childSpec{runtime: runtime, text: text, fields: f}
+	return readChildVariants(f, text)
+}
+
+func (s *childSpec) variants() []variant { return s.all }
+
+// readChildFields takes the options as the file has them too, since a runner's own are passed on unread.
+func readChildFields(f map[string]yamlfile.Value, options json.RawMessage, text []byte) *childSpec {
+	s := &childSpec{runtime: f["runtime"].Text(""), text: text, fields: f}
+	if !validRuntime(s.runtime) || s.runtime == "sim" {
+		f["runtime"].Failf(`a variant's runtime must be "onnx" or the name of another runner, in lower case`)
+	}
 	s.file = f["file"].Required().Text("")
 	if !filepath.IsLocal(s.file) || strings.Contains(s.file, `\`) {
 		f["file"].Failf(`file must be the path of a file within the model's folder, such as "model.onnx"`)
@@ -65,7 +77,7 @@ func readChild(root yamlfile.Value, runtime string, text []byte) *childSpec {
 	s.overrides = s.output.readOverrides(f["overrides"])
 	s.tags = fleet.ReadTagFilter(f["tags"])
 	s.random = f["random"].Bool()
-	s.readOptions(f["options"])
+	s.readOptions(f["options"], options)
 	return s
 }
 
@@ -113,7 +125,7 @@ func (s *childSpec) readReturned(v yamlfile.Value) {
 	}
 }
 
-func (s *childSpec) readOptions(v yamlfile.Value) {
+func (s *childSpec) readOptions(v yamlfile.Value, raw json.RawMessage) {
 	s.options = json.RawMessage("{}")
 	if s.runtime == onnx {
 		// The runner gets the options as they were understood here, so that it cannot refuse what publishing accepted.
@@ -122,9 +134,8 @@ func (s *childSpec) readOptions(v yamlfile.Value) {
 		s.options, _ = json.Marshal(options) // numbers and strings always encode
 		return
 	}
-	var top map[string]json.RawMessage
-	if v.Present() && json.Unmarshal(s.text, &top) == nil {
-		s.options = top["options"]
+	if v.Present() && len(raw) > 0 {
+		s.options = raw
 	}
 	if s.options[0] != '{' {
 		v.Failf("options must be an object")

@@ -41,7 +41,12 @@ func Needs(files *modelstore.Upload) (api.ModelNeeds, error) {
 		return api.ModelNeeds{}, err
 	}
 	needs := s.spec.needs()
-	own, err := runNeeds(files, s.spec)
+	own := api.VariantNeeds{Weights: files.Weights()}
+	if variants := s.spec.variants(); len(variants) > 0 {
+		needs.Variants, err = variantNeeds(files, variants)
+	} else {
+		own, err = runNeeds(files, s.spec)
+	}
 	if err != nil {
 		return needs, err
 	}
@@ -198,7 +203,7 @@ func inspect(path string) (*source, error) {
 	if s.spec, err = readSpec(filepath.Join(s.dir, SpecFile)); err != nil {
 		return nil, err
 	}
-	files, err := s.spec.files(s.dir)
+	files, err := filesOf(s.spec, s.dir)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 	"errors"
 	"image"
 	"math"
-	"path/filepath"
+	"os"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -112,31 +112,42 @@ type Model interface {
 
 // spec is a checked model.json. Each runtime has its own kind.
 type spec interface {
-	load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error)
+	load(ctx context.Context, dir string, node fleet.NodeID, how Loading) (Model, error)
 	// files checks the model's other files in dir, and returns their paths within it.
 	files(dir string) ([]string, error)
 	needs() api.ModelNeeds
+	// variants returns none if all nodes run the model alike. Otherwise only those can be loaded.
+	variants() []variant
 }
 
 // Load loads the model in dir, whose bytes the caller has verified, for the node.
 // It returns as soon as ctx ends, even if the load hangs.
 func Load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
-	return loadAs(ctx, dir, node, false)
+	return Loading{}.Load(ctx, dir, node)
 }
 
 // LoadCandidate is Load for a version on trial. It refuses a model to which there is an objection.
 func LoadCandidate(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
-	model, err := loadAs(ctx, dir, node, true)
-	if err == nil && model.Objection() != nil {
+	return Loading{Candidate: true}.Load(ctx, dir, node)
+}
+
+// Loading says how to load a model.
+type Loading struct {
+	Candidate bool
+	// Cache is a folder for what the runner compiles, or empty.
+	Cache string
+}
+
+// Load is as the function Load or LoadCandidate.
+func (how Loading) Load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
+	model, err := loadAs(ctx, dir, node, how)
+	if err == nil && how.Candidate && model.Objection() != nil {
 		return nil, errors.Join(model.Objection(), model.Close())
 	}
 	return model, err
 }
 
-// readToRun reads what a node runs of the model in dir.
-func readToRun(dir string) (spec, error) { return readSpec(filepath.Join(dir, SpecFile)) }
-
-func loadAs(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
+func loadAs(ctx context.Context, dir string, node fleet.NodeID, how Loading) (Model, error) {
 	type result struct {
 		model Model
 		err   error
@@ -146,8 +157,11 @@ func loadAs(ctx context.Context, dir string, node fleet.NodeID, candidate bool) 
 	go func() {
 		var r result
 		var s spec
+		if how.Cache != "" && os.MkdirAll(how.Cache, 0o700) != nil {
+			how.Cache = "" // a full disk must not stop a rollback
+		}
 		if s, r.err = readToRun(dir); r.err == nil {
-			r.model, r.err = s.load(ctx, dir, node, candidate)
+			r.model, r.err = s.load(ctx, dir, node, how)
 		}
 		select {
 		case done <- r:

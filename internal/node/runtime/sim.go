@@ -48,7 +48,7 @@ func (Sim) files(dir string) ([]string, error) {
 	return nil, nil
 }
 
-func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID, _ bool) (Model, error) {
+func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID, _ Loading) (Model, error) {
 	m := &simModel{behaviour: s.on(node)}
 	m.running = newQueue(1, time.Duration(m.JudgeMS)*time.Millisecond)
 	if (m.loadKills || m.judgeCrashes || m.oddFrames) && os.Getenv(LabVariable) == "" {

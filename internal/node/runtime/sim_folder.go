@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"kestrel/internal/modelstore"
 )
 
 // ReadSim reads the model.json of the simulated model in dir.
@@ -23,7 +25,7 @@ func ReadSim(dir string) (Sim, error) {
 }
 
 // WriteSim writes a simulated model into dir: its model.json, and a weights.bin of size random bytes that follow from its seed.
-// It replaces an earlier simulated model there, but nothing else.
+// Each variant gets its own. It replaces an earlier simulated model there, but nothing else.
 func WriteSim(dir string, s Sim, size int64) error {
 	if size < 0 {
 		return fmt.Errorf("a model cannot have %d bytes", size)
@@ -52,12 +54,26 @@ func WriteSim(dir string, s Sim, size int64) error {
 	if err := os.WriteFile(specPath, append(text, '\n'), 0o644); err != nil {
 		return err
 	}
-	weights, err := os.Create(weightsPath)
+	// The files are whole, so publishing need not wait to see whether they still grow.
+	settled := time.Now().Add(-settleTime)
+	err = os.Chtimes(specPath, settled, settled)
+	if len(s.Variants) == 0 {
+		return errors.Join(err, writeWeights(weightsPath, s.Seed, size, settled))
+	}
+	for _, v := range s.Variants {
+		err = errors.Join(err, writeWeights(filepath.Join(dir, modelstore.VariantFolder(v.Name), simWeights), s.Seed+"/"+string(v.Name), size, settled))
+	}
+	return err
+}
+
+func writeWeights(path, seed string, size int64, modified time.Time) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	weights, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(weights, rand.NewChaCha8(sha256.Sum256([]byte(s.Seed))), size)
-	// The files are whole, so publishing need not wait to see whether they still grow.
-	settled := time.Now().Add(-settleTime)
-	return errors.Join(err, weights.Close(), os.Chtimes(specPath, settled, settled), os.Chtimes(weightsPath, settled, settled))
+	_, err = io.CopyN(weights, rand.NewChaCha8(sha256.Sum256([]byte(seed))), size)
+	return errors.Join(err, weights.Close(), os.Chtimes(path, modified, modified))
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/yamlfile"
 )
 
@@ -22,7 +23,18 @@ type Sim struct {
 	Tags fleet.TagFilter `json:"tags,omitempty"`
 	// Overrides apply from the widest scope to the narrowest, and in their order among equals.
 	Overrides []Override `json:"overrides,omitempty"`
+	// Variants each have a weights.bin of their own, and all behave alike but for Overrides.
+	Variants []SimVariant `json:"variants,omitempty"`
+	all      []variant
 }
+
+// SimVariant is a variant of a simulated model.
+type SimVariant struct {
+	Name plan.VariantName `json:"name"`
+	Tags fleet.TagFilter  `json:"tags,omitempty"`
+}
+
+func (s Sim) variants() []variant { return s.all }
 
 // Override changes a simulated model within a scope. A nil field changes nothing.
 type Override struct {
@@ -58,6 +70,10 @@ func readSim(root yamlfile.Value) Sim {
 	s.tune(readTunables(f))
 	for _, item := range f["overrides"].List() {
 		s.Overrides = append(s.Overrides, readOverride(item))
+	}
+	s.all = readVariants(f["variants"], nil, func(int, map[string]yamlfile.Value) spec { return s })
+	for _, v := range s.all {
+		s.Variants = append(s.Variants, SimVariant{v.name, v.tags})
 	}
 	return s
 }

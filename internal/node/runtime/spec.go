@@ -56,7 +56,7 @@ func parseSpec(name string, raw []byte) (spec, error) {
 	case runtime == "sim":
 		s = readSim(root)
 	case validRuntime(runtime):
-		s = readChild(root, runtime, text)
+		s = readChild(root, text)
 	default:
 		entries[i].Value.Failf(`runtime must be "onnx", "sim" or the name of another runner, in lower case`)
 	}

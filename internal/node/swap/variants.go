@@ -64,3 +64,11 @@ func (t *Track) worksOn(mate fleet.NodeID, v plan.Version) bool {
 
 // passed lists the versions that have loaded here. It leaves out one whose new variant has yet to.
 func (t *Track) passed() []plan.Version { return slices.DeleteFunc(t.versions.passed(), t.refitting) }
+
+// UnloadedFallback returns what a rollback of the serving version would have to load first, if anything.
+func (t *Track) UnloadedFallback() plan.Item {
+	if v := t.fallback(t.served()); !t.isLoaded(v) {
+		return t.item(v)
+	}
+	return plan.Item{}
+}

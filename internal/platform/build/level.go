@@ -11,6 +11,7 @@ package build
 //     A node may have tags of its own.
 //     An agent passes on its nodes' levels, and the cause waiting_for_lift.
 //     HQ's log has how far a silent agent's totals had come.
+//     A version may have variants, and bring a runner that an admin has allowed.
 //
 // Add to the list whatever comes to need a level.
 const Level = 1

@@ -54,8 +54,9 @@ type modelEvidence struct {
 	// suspects is from the same look as tallies, so that HQ never has a node's loss without its name.
 	suspects plan.Suspects
 	lifts    []plan.Hold
-	// mayCap is from the same look as lifts.
-	mayCap map[fleet.LineID][]poll.Comparison
+	// variants and mayCap are from the same look as lifts.
+	variants []health.VariantEvidence
+	mayCap   map[fleet.LineID][]poll.Comparison
 }
 
 // look is what a watch's answer depends on, beside its counts.
@@ -163,7 +164,7 @@ func (e *evidence) decisions(m *fence.Memory, now time.Time) (due []decision) {
 }
 
 func (e *modelEvidence) decisions(m *fence.Memory, all []*gate.Release, now time.Time) (due []decision) {
-	e.lifts, e.mayCap = nil, map[fleet.LineID][]poll.Comparison{}
+	e.lifts, e.variants, e.mayCap = nil, nil, map[fleet.LineID][]poll.Comparison{}
 	for _, r := range all {
 		v := e.Judge(r, now)
 		for _, line := range r.Lines {
@@ -179,6 +180,9 @@ func (e *modelEvidence) decisions(m *fence.Memory, all []*gate.Release, now time
 			}
 			due = append(due, decision{plan.Local{Kind: plan.CountsRollback, Version: r.Version, Line: l.Line, Class: l.Class, Ground: l.Ground}, c.Reason, proof})
 			continue
+		}
+		if found := e.Variants(r, now); len(found.Passed)+len(found.Covered) > 0 {
+			e.variants = append(e.variants, found)
 		}
 		for _, c := range v.Holds {
 			due = append(due, decision{local: holdOf(m.Plan, r, &c), evidence: c.Reason})
@@ -216,6 +220,16 @@ func (l *Ledger) Lifts() []plan.Hold {
 	l.evidence.mu.Lock()
 	defer l.evidence.mu.Unlock()
 	return l.evidence.lifts
+}
+
+// Variants returns what the labels have shown of the versions' variants. It never waits for the disk.
+func (l *Ledger) Variants() (all []health.VariantEvidence) {
+	l.evidence.mu.Lock()
+	defer l.evidence.mu.Unlock()
+	for _, model := range slices.Sorted(maps.Keys(l.evidence.models)) {
+		all = append(all, l.evidence.models[model].variants...)
+	}
+	return all
 }
 
 // memory returns the plan with the orders that stand beside it.
