@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -12,6 +13,9 @@ import (
 func (e *Entry) Result() Result {
 	return Result{Epoch: e.Epoch, Changed: e.Action != ActionNote, Version: e.Version, Summary: e.Summary, Details: e.Details, LeftOut: e.LeftOut}
 }
+
+// IsAbout reports whether the version is the entry's, or one of its set.
+func (e *Entry) IsAbout(v plan.Version) bool { return e.Version == v || slices.Contains(e.Versions, v) }
 
 // Entry is one change in the audit history.
 type Entry struct {
@@ -31,6 +35,8 @@ type Entry struct {
 	Seconded uint64       `json:"seconded,omitempty"`
 	Action   Action       `json:"action"`
 	Version  plan.Version `json:"version,omitempty"`
+	// Versions lists the set that a rollback withdrew, or was refused for. Version is its first.
+	Versions []plan.Version `json:"versions,omitempty"`
 	// Summary says what happened in one line, and Details lists what followed from it.
 	Summary string   `json:"summary"`
 	Details []string `json:"details,omitempty"`

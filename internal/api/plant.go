@@ -48,9 +48,11 @@ type Order struct {
 	// AllowStop with a Version too is refused if the line waits to leave another.
 	Kind    plan.LocalKind `json:"kind"`
 	Version plan.Version   `json:"version,omitempty"`
-	Line    fleet.LineID   `json:"line,omitempty"`
-	Node    fleet.NodeID   `json:"node,omitempty"`
-	Reason  string         `json:"reason"`
+	// Versions takes the place of Version for several that are rolled back together.
+	Versions []plan.Version `json:"versions,omitempty"`
+	Line     fleet.LineID   `json:"line,omitempty"`
+	Node     fleet.NodeID   `json:"node,omitempty"`
+	Reason   string         `json:"reason"`
 	// WithoutFallback allows a rollback that leaves every line of the version with no good one.
 	WithoutFallback bool `json:"without_fallback,omitempty"`
 }

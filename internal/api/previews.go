@@ -61,6 +61,9 @@ type LinkPreview struct {
 // RollbackPreview is what withdrawing a version would do.
 type RollbackPreview struct {
 	Version plan.Version `json:"version"`
+	// Versions lists a set, whose first is Version. Refusal says why HQ would refuse its rollback.
+	Versions []plan.Version `json:"versions,omitempty"`
+	Refusal  string         `json:"refusal,omitempty"`
 	// Twins lists the other names for the same files, which would be withdrawn too. All that follows counts them in.
 	Twins []plan.Version `json:"twins,omitempty"`
 	// Withdrawn says that it has been done already.

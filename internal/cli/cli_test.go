@@ -128,7 +128,7 @@ func TestBadUsageExitsTwo(t *testing.T) {
 		"rollout":                        "needs one of",
 		"rollout begin x --wait":         `no command "begin"`,
 		"rollback":                       "an argument is missing",
-		"rollback v2 too many":           `"too" is one argument too many`,
+		"rollout pause v2 too many":      `"too" is one argument too many`,
 		"rollback ../v2":                 "not a valid name",
 		"rollback v2 --to a/b":           "not a valid name",
 		"status a/b/c/d":                 "not a scope",

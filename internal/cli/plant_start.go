@@ -36,8 +36,8 @@ as a user who can read its identity folder. --config then names the node's file,
 This vouches for the node until its next restart. Check first that the version it will serve has not been rolled back.`,
 		Example: `  sudo kestrel plant start-node --here --reason "the switch of hall 3 is dead"
   kestrel plant start-node l03/n2 --reason "link is down and agent 2 is dead"`,
-	}, func(ctx context.Context, client *plantClient, arg string) (api.Order, error) {
-		id, err := client.qualify(ctx, arg, "PLANT/LINE/NODE")
+	}, func(ctx context.Context, client *plantClient, args []string) (api.Order, error) {
+		id, err := client.qualify(ctx, args[0], "PLANT/LINE/NODE")
 		return api.Order{Kind: plan.StartNode, Node: fleet.NodeID(id)}, err
 	})
 	here := cmd.Flags().Bool("here", false, "start the node on this machine, without a site agent")

@@ -28,10 +28,10 @@ const (
 
 func (a *app) rollbackCommand() *cobra.Command {
 	var to versionFlag
-	var wait, withoutFallback bool
+	var wait, withoutFallback, dryRun bool
 	cmd := &cobra.Command{
-		Use:   "rollback VERSION",
-		Short: "Withdraw a version everywhere, for ever",
+		Use:   "rollback VERSION...",
+		Short: "Withdraw versions everywhere, for ever",
 		Long: `Withdraws VERSION, the bad one. Each line returns to its newest good version, and a plant that is cut off does so on its return.
 It cannot be undone: to go back to v1, roll back v2. Other names for the same files are withdrawn with it.
 It is refused if none of its lines has another good version, unless --to or --without-fallback is given.
@@ -39,21 +39,46 @@ With --to it lists the version that each line will serve, and exits 1 if a line 
 One that has passed no gate goes only to lines with no good version left.
 Repeating a rollback changes nothing, so it is also the way to see how far one has come.
 
+Several versions go back as one change: name them, or select all that were published with some metadata, or both.
+Each line takes its newest good version outside the set, and none inside it on the way. The set is refused only if none of
+its lines has such a version. --to goes with one version.
+
 Each replica that gets a plain rollback suspends the version at once, so lines leave it even while HQ has no majority.
 The command then exits 3 and names the plants that obey, and HQ decides the rollback once it has a majority again.
 
 With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave the version yet, and 3 at the timeout.
 It names the nodes that it takes to be off because they are in maintenance or retired.`,
 		Example: `  kestrel rollback v2 --reason "misses cracks on p03" --wait
-  kestrel rollback v2 --to v1`,
-		Args: arguments(1, 1),
+  kestrel rollback v2 --to v1
+  kestrel rollback v41 v42 gear-7 --wait
+  kestrel rollback --meta backbone=vit-3 --dry-run`,
 	}
+	meta := cmd.Flags().StringArray("meta", nil, "also withdraw every version that was published with this `KEY=VALUE`; if repeated, with all of them")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(*meta) > 0 {
+			return nil
+		}
+		return arguments(1, api.MaxRollbackSet)(cmd, args)
+	}
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say what each line would do, and change nothing")
 	cmd.Flags().Var(&to, "to", "the version to return to, instead of each line's newest good one")
 	cmd.Flags().BoolVar(&withoutFallback, "without-fallback", false, "go ahead even if none of its lines has another good version")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node has confirmed, and name those that have not")
 	withTimeout := timeoutFlag(cmd, plan.RollbackPromise)
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) (err error) {
+		set := api.RollbackSet{WithoutFallback: withoutFallback}
+		if set.Versions, err = parseVersions(args); err != nil {
+			return err
+		}
+		if set.Meta, err = parseMetadata(*meta); err != nil {
+			return err
+		}
+		several := len(set.Versions) > 1 || len(set.Meta) > 0
+		if several && to.Version != "" {
+			return badInput(errors.New("--to goes with one version. Roll the set back first, and then repeat the rollback of one version with --to"))
+		}
 		waiting, cancel := withTimeout(ctx)
 		defer cancel()
 		if deadline, limited := waiting.Deadline(); wait && limited && time.Until(deadline) < leastRollbackTime {
@@ -62,10 +87,16 @@ It names the nodes that it takes to be off because they are in maintenance or re
 		} else {
 			ctx = waiting
 		}
+		if dryRun {
+			return a.previewRollback(ctx, hq, set, to.Version)
+		}
+		if several {
+			return a.rollBackSet(ctx, waiting, hq, api.RollbackSetRequest{Options: options(), RollbackSet: set}, wait)
+		}
+		v := set.Versions[0]
 		result, err := hq.RollbackAs(ctx, v, api.RollbackRequest{Options: options(), To: to.Version, WithoutFallback: withoutFallback})
-		if errors.Is(err, hqclient.ErrUnavailable) || errors.Is(err, hqclient.ErrOutcomeUnknown) {
-			return fmt.Errorf("%w\nIn a plant that has not obeyed, run 'kestrel plant rollback %s'. "+
-				"If the missing replicas will not come back, see 'kestrel hq force-start'", err, v)
+		if advice := adviseWithoutMajority(err, string(v)); advice != nil {
+			return advice
 		}
 		if err != nil || !wait {
 			err = a.showChange(result, err)
@@ -78,6 +109,15 @@ It names the nodes that it takes to be off because they are in maintenance or re
 		return err
 	})
 	return cmd
+}
+
+// adviseWithoutMajority returns nil unless the rollback of the versions has failed for want of a majority.
+func adviseWithoutMajority(err error, versions string) error {
+	if !errors.Is(err, hqclient.ErrUnavailable) && !errors.Is(err, hqclient.ErrOutcomeUnknown) {
+		return nil
+	}
+	return fmt.Errorf("%w\nIn a plant that has not obeyed, run 'kestrel plant rollback %s'. "+
+		"If the missing replicas will not come back, see 'kestrel hq force-start'", err, versions)
 }
 
 // rollbackReport is the result of rollback --wait. Its times count from the start of the command.
@@ -145,6 +185,10 @@ func (w *rollbackWait) observe(r api.RollbackStatus) bool {
 		w.Took = w.elapsed()
 	}
 	w.RollbackStatus = r
+	return nothingToAwait(r)
+}
+
+func nothingToAwait(r api.RollbackStatus) bool {
 	return r.Done || len(r.Refused) > 0 && len(r.Waiting) == 0
 }
 

@@ -41,7 +41,7 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 	}
 	// The plants have the rollback by now, so only the answer waits for this.
 	if c, isRollback := p.Command.(rollout.Rollback); isRollback && err == nil {
-		s.saveProof(ctx, c.Version)
+		s.saveProof(ctx, c.Members(s.machine.state())...)
 	}
 	return result, err
 }

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/prose"
 )
 
 // saveQuality commits the plants' totals for as long as the tenure lasts. It runs beside the steps, so that no rollback waits for it.
@@ -45,13 +46,13 @@ func (s *server) saveDueQuality(ctx context.Context, t *tenure) error {
 
 // saveTotals commits what only this leader has of a version's totals. An agent that has restarted, or runs release 4, does not
 // send those of a cancelled rollout or a withdrawn version to a new leader.
-func (s *server) saveTotals(ctx context.Context, v plan.Version) error {
+func (s *server) saveTotals(ctx context.Context, versions ...plan.Version) error {
 	t, _ := s.leading()
 	if t == nil {
 		return nil
 	}
 	t.mu.Lock()
-	update := t.tracker.UnsavedQuality(s.machine.state()).Of(v)
+	update := t.tracker.UnsavedQuality(s.machine.state()).Of(versions...)
 	t.mu.Unlock()
 	if len(update.Tallies) == 0 {
 		return nil
@@ -73,11 +74,11 @@ func (s *server) saveCancelledTotals(ctx context.Context, moves []api.Move) erro
 }
 
 // saveProof is saveTotals for a rollback, which waits for that no longer than a step.
-func (s *server) saveProof(ctx context.Context, v plan.Version) {
+func (s *server) saveProof(ctx context.Context, versions ...plan.Version) {
 	bounded, cancel := context.WithTimeout(ctx, stepInterval)
 	defer cancel()
-	if err := s.saveTotals(bounded, v); err != nil {
-		slog.Debug("save the totals of a version that is rolled back", "version", v, "error", err)
+	if err := s.saveTotals(bounded, versions...); err != nil {
+		slog.Debug("save the totals of a version that is rolled back", "versions", prose.Some(versions), "error", err)
 	}
 }
 

@@ -108,7 +108,7 @@ func (r rest) rolloutCalls() {
 			if lost := r.checkGiven(ctx, p, command.To); lost != nil {
 				p.veto = fmt.Errorf("nothing was rolled back. %w. To stop %s now, roll it back without --to", lost, in.Version)
 			}
-			result, err := r.rollBack(ctx, p, in.Version)
+			result, err := r.rollBack(ctx, p)
 			if err != nil || command.To == "" {
 				return result, err
 			}
@@ -119,6 +119,7 @@ func (r rest) rolloutCalls() {
 			result.Details = slices.Concat(result.Details, warnings)
 			return result, nil
 		})
+	r.rollbackSetCalls()
 }
 
 func rollbackOf(v plan.Version, req *api.RollbackRequest) rollout.Rollback {

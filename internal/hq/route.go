@@ -127,6 +127,9 @@ func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, body []by
 	}
 	answer, lost := s.findLeader(r, body, c.call.String()+r.Header.Get(api.HeaderRequestID), a, serve)
 	switch {
+	case answer != nil && order != nil && answer.status == http.StatusNotFound:
+		rpc.WriteError(w, rpc.Errorf(http.StatusGatewayTimeout, "the rollback is not saved yet, and its versions are suspended. "+
+			"HQ's leader runs release 5, and decides them one by one: 'kestrel history' shows the outcome"))
 	case answer != nil:
 		answer.replay(w)
 	case order != nil:

@@ -132,7 +132,7 @@ func (s *suspensions) save(state *rollout.State) error {
 // It returns nil for any other request, which the leader then answers alone. The API's own handler reads the request,
 // so that nothing is anticipated which the leader would refuse unread.
 func (s *server) anticipate(r *http.Request, body []byte, handler http.HandlerFunc) (order *plan.Order) {
-	const longest = 8 * plan.MaxReason // no plain rollback is long
+	const longest = 8*plan.MaxReason + 128*api.MaxRollbackSet // no plain rollback is long
 	// A replica that follows no leader may have missed any number of revocations.
 	name, err := s.identify(r, rollingBack.role, !s.hasWholeLog())
 	if err != nil || s.machine.state().Drill() || len(body) > longest {
@@ -201,11 +201,15 @@ func (s *server) unsaved(order plan.Order) error {
 		saveErr = errors.New("the write has not finished")
 	}
 	obeying, refusing, missed := s.suspensions.reach(state, order)
+	what := string(order.Version)
+	if order.Set != nil {
+		what = "the set of " + prose.Count(order.Set.Size, "version")
+	}
 	if len(refusing) > 0 {
 		return rpc.Errorf(http.StatusGatewayTimeout, "the rollback is not saved, and %s stays in service: this replica is behind %s, where its order is void "+
-			"because HQ has refused this token's rollback of %[1]s. Try another token: %[3]s", order.Version, prose.Some(refusing), s.trouble())
+			"because HQ has refused this token's rollback of %[1]s. Try another token: %[3]s", what, prose.Some(refusing), s.trouble())
 	}
-	message := fmt.Sprintf("the rollback is not saved, but %s is suspended wherever a line has another good version. ", order.Version)
+	message := fmt.Sprintf("the rollback is not saved, but %s is suspended wherever a line has another good version. ", what)
 	if len(obeying) > 0 {
 		message += fmt.Sprintf("Obeying the order: %s. ", prose.Some(obeying))
 	}
@@ -269,8 +273,8 @@ func (s *server) settleOrders(ctx context.Context) error {
 		state := s.machine.state()
 		orders := slices.Concat(s.suspensions.standing(state), slices.DeleteFunc(s.suspensions.overtaken(state), s.outlivesSession))
 		if t, _ := s.leading(); t != nil {
-			for _, o := range orders {
-				s.settle(ctx, o)
+			for _, rollback := range orders.Rollbacks() {
+				s.settle(ctx, rollback)
 			}
 		} else if len(orders) > 0 {
 			bounded, cancel := context.WithTimeout(ctx, stalePatience)
@@ -281,28 +285,32 @@ func (s *server) settleOrders(ctx context.Context) error {
 	return nil
 }
 
-// settle tries again if another change comes between, or a later order would be decided before this one.
-func (s *server) settle(ctx context.Context, o plan.Order) {
+// settle decides the orders of one rollback. It tries again if another change comes between, or a later order would be
+// decided before these.
+func (s *server) settle(ctx context.Context, rollback plan.Orders) {
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
-	err := s.settleOnce(ctx, o)
-	for errors.Is(err, rollout.ErrStale) && ctx.Err() == nil {
-		err = s.settleOnce(ctx, o)
-	}
-	if err != nil {
-		slog.Debug("a stop order is not decided yet", "version", o.Version, "error", err)
+	for _, o := range rollback {
+		err := s.settleOnce(ctx, o, rollback)
+		for errors.Is(err, rollout.ErrStale) && ctx.Err() == nil {
+			err = s.settleOnce(ctx, o, rollback)
+		}
+		if err != nil {
+			slog.Debug("a stop order is not decided yet", "version", o.Version, "error", err)
+			return
+		}
 	}
 }
 
-func (s *server) settleOnce(ctx context.Context, o plan.Order) error {
+func (s *server) settleOnce(ctx context.Context, o plan.Order, set plan.Orders) error {
 	now, refusal := s.machine.current.Load(), ""
-	if first := now.answerTo(o.Request); first != nil {
+	if first := now.answerTo(o.Asked()); first != nil {
 		refusal = cmp.Or(first.Refusal, "its request id was used for another request")
 	}
 	if s.outlivesSession(o) {
 		refusal = "the session has been ended"
 	}
-	req, due := now.Settle(o.Decision, refusal)
+	req, due := now.Settle(o.Decision, refusal, set...)
 	if now.Overtook(o.Decision) {
 		req, due = rollout.Request{By: o.By, Command: rollout.NoteOrder{Order: o.Decision}}, !s.outlivesSession(o)
 	}
@@ -320,29 +328,36 @@ func (s *server) outlivesSession(o plan.Order) bool {
 	return s.sessionsEnded(signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: ending})
 }
 
-// settleBefore decides the earlier orders on v's model name, since they may have left a line nothing but v.
-func (s *server) settleBefore(ctx context.Context, v plan.Version) {
+// settleBefore decides the earlier orders on the versions' model names, since they may have left a line nothing else.
+func (s *server) settleBefore(ctx context.Context, versions []plan.Version) {
 	state := s.machine.state()
-	for _, o := range s.suspensions.standing(state) {
-		if o.Version == v {
+	models, own := map[fleet.ModelName]bool{}, plan.SetOf(versions...)
+	for _, v := range versions {
+		models[state.NameOf(v)] = true
+	}
+	for _, rollback := range s.suspensions.standing(state).Rollbacks() {
+		// An earlier rollback that has more than these versions must not be decided without them.
+		if !slices.ContainsFunc(rollback, func(o plan.Order) bool { return !own[o.Version] }) && len(rollback) == len(own) {
 			return
 		}
-		if o.Model == state.NameOf(v) {
-			s.settle(ctx, o)
+		if slices.ContainsFunc(rollback, func(o plan.Order) bool { return models[o.Model] }) {
+			s.settle(ctx, rollback)
 		}
 	}
 }
 
 // rollBack commits a rollback. Before it refuses a plain one, it lifts any order that a replica has issued for it.
-func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.Result, error) {
+func (s *server) rollBack(ctx context.Context, p proposal) (api.Result, error) {
 	p.veto = cmp.Or(callerOf(ctx).refusal, p.veto)
-	s.settleBefore(ctx, v)
+	state := s.machine.state()
+	members := p.Command.(rollout.Rollback).Members(state)
+	s.settleBefore(ctx, slices.DeleteFunc(slices.Clone(members), state.IsWithdrawn))
 	result, refusal := s.commit(ctx, p)
 	if refusal == nil || statusOf(refusal) >= http.StatusInternalServerError {
 		return result, refusal
 	}
 	// Input that is bad here is bad at every replica, so only these two refusals can have an order.
-	if status := statusOf(refusal); p.Plain() && (status == http.StatusConflict || status == http.StatusUnauthorized) {
+	if status := statusOf(refusal); p.Plain() && (status == http.StatusConflict || status == http.StatusUnauthorized) && len(members) > 0 {
 		// A session that is signed out must write no history. If a replica has missed that, settle lifts its order by the answer.
 		person, _ := s.signOn.Open(pki.BearerToken(callerOf(ctx).request.Header))
 		if p.veto != nil && s.machine.current.Load().signOuts.Has(signOnOf(person)) {
@@ -350,7 +365,7 @@ func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.
 		}
 		// The id makes one entry of all the copies of the request.
 		id := pki.HashToken("refusal of " + p.ID).String()
-		refuse := rollout.Request{ID: id, By: p.By, Reason: p.Reason, Command: rollout.Refuse{Version: v, Why: refusal.Error()}}
+		refuse := rollout.Request{ID: id, By: p.By, Reason: p.Reason, Command: rollout.Refuse{Version: members[0], Also: members[1:], Why: refusal.Error()}}
 		if _, err := s.commit(ctx, proposal{Request: refuse}); err != nil {
 			return result, err
 		}

@@ -23,8 +23,9 @@ type Decision struct {
 	By     string    `json:"by,omitempty"`
 	Time   time.Time `json:"time,omitzero"`
 	Reason string    `json:"reason,omitempty"`
-	// Request is the id of the request that a Suspension anticipates.
-	Request string `json:"request,omitempty"`
+	// Request is the id of the request that a Suspension anticipates. In a Set it is one that only this version has.
+	Request string    `json:"request,omitempty"`
+	Set     *OrderSet `json:"set,omitempty"`
 	// TokenMade tells that request's token from one of the same name in another of HQ's histories. Release 4 gives none.
 	TokenMade time.Time `json:"token_made,omitzero"`
 	// Claimed is the unverified address, if any, of the sign-on with which that request was made.

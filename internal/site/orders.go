@@ -13,7 +13,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/plan/preview"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -60,11 +59,14 @@ func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt,
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	for i, d := range decisions {
-		d.By, d.Reason = who, o.Reason
-		decisions[i] = s.decide(d)
+	for i := range decisions {
+		decisions[i].By, decisions[i].Reason = who, o.Reason
 	}
+	decisions = s.decide(decisions...)
 	receipt.Audit = auditEntry(decisions[0])
+	if len(o.Versions) > 0 {
+		receipt.Version, receipt.Versions = "", o.Versions
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
@@ -83,13 +85,13 @@ func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt,
 	}
 	receipt.AuditDisks = s.awaitAudit(ctx, decisions[0])
 	if o.Kind == plan.OperatorRollback {
-		receipt.SameWeights = s.sameWeights(o.Version)
+		receipt.SameWeights = s.sameWeights(versionsOf(o))
 	}
 	return receipt, nil
 }
 
-// sameWeights returns the versions in the plant's cache that share v's weights, and are not withdrawn.
-func (s *site) sameWeights(v plan.Version) (others []plan.Version) {
+// sameWeights returns the versions in the plant's cache that share the weights of one of these, and are not withdrawn.
+func (s *site) sameWeights(versions []plan.Version) (others []plan.Version) {
 	s.mu.Lock()
 	models, memory := s.plan.Models, s.rules.Memory()
 	s.mu.Unlock()
@@ -99,9 +101,13 @@ func (s *site) sameWeights(v plan.Version) (others []plan.Version) {
 		}
 		return none
 	}
-	own := weights(v)
+	own := map[plan.Digest]bool{}
+	for _, v := range versions {
+		own[weights(v)] = true
+	}
+	delete(own, plan.Digest{})
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(models)), func(other plan.Version) bool {
-		return own == plan.Digest{} || memory.WithdrawnHere(other) || slices.Contains(memory.Withdrawn, other) || weights(other) != own
+		return len(own) == 0 || memory.WithdrawnHere(other) || slices.Contains(memory.Withdrawn, other) || !own[weights(other)]
 	})
 }
 
@@ -117,16 +123,24 @@ func (s *site) awaitAudit(ctx context.Context, d plan.Decision) (disks int) {
 	return disks
 }
 
-// decide puts a decision in force, and returns it as the audit has it.
-func (s *site) decide(d plan.Decision) plan.Decision {
-	var fresh bool
-	d.Time = time.Now().UTC()
-	s.update(func(time.Duration) { d, fresh = s.rules.Decide(d) })
-	if fresh {
+// decide puts decisions in force together, so that no node hears of only some, and returns them as the audit has them.
+func (s *site) decide(decisions ...plan.Decision) (recorded []plan.Decision) {
+	var fresh []plan.Decision
+	now := time.Now().UTC()
+	s.update(func(time.Duration) {
+		for _, d := range decisions {
+			d.Time = now
+			d, isFresh := s.rules.Decide(d)
+			if recorded = append(recorded, d); isFresh {
+				fresh = append(fresh, d)
+			}
+		}
+	})
+	for _, d := range fresh {
 		// The reason stays in the audit log: it may name parts, and logs are often collected outside the plant.
 		slog.Warn("local decision", "kind", d.Kind, "version", d.Version, "line", d.Line, "node", d.Node, "by", d.By)
 	}
-	return d
+	return recorded
 }
 
 func (s *site) decideByCounts(l plan.Local, evidence string) {
@@ -151,57 +165,6 @@ func (s *site) interpret(o api.Order, receipt *api.Receipt) ([]plan.Decision, er
 	default:
 		return nil, rpc.Errorf(http.StatusBadRequest, "%.80q is not an order that an operator can give", o.Kind)
 	}
-}
-
-// rollBack withdraws the version, and those with the same files, since falling back to one of them would change nothing.
-func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, error) {
-	memory := s.rules.Memory()
-	files, known := s.rules.Files(o.Version)
-	if !known && !slices.Contains(memory.Withdrawn, o.Version) {
-		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, o.Version)
-	}
-	receipt.Twins = s.plan.Twins(o.Version)
-	rollback := s.plan.Informed(plan.Local{Kind: o.Kind, Version: o.Version})
-	if _, listed := s.plan.Models[o.Version]; !listed {
-		stays := func(v plan.Version) bool { return !files.Ends(s.plan.Files(v)) && !s.plan.Reaches(rollback, v) }
-		receipt.Twins = slices.DeleteFunc(slices.Sorted(maps.Keys(s.plan.Models)), stays)
-	}
-	if rollback.Kind == plan.RepeatedRollback {
-		receipt.SameFiles = slices.DeleteFunc(s.plan.RepublishedAs(o.Version), memory.WithdrawnHere)
-	}
-	versions := append([]plan.Version{o.Version}, receipt.Twins...)
-	var affected, bare int
-	for _, line := range s.plan.Lines {
-		t := line.Track(files.Model)
-		isGood := slices.ContainsFunc(t.Good, func(r plan.Release) bool { return slices.Contains(versions, r.Version) })
-		if !isGood && (t.Candidate == nil || !slices.Contains(versions, t.Candidate.Version)) {
-			continue
-		}
-		affected++
-		after := memory.Track(t.Model.On(line.ID), versions...)
-		left := slices.DeleteFunc(slices.Clone(after.Good()), after.Deleted)
-		if isGood && len(left) == 0 {
-			receipt.NoGoodVersion = append(receipt.NoGoodVersion, line.ID)
-		}
-		if isGood && !slices.ContainsFunc(left, func(r plan.Release) bool { return !after.Held(r) }) {
-			bare++
-		}
-	}
-	if affected > 0 && bare == affected && !o.WithoutFallback && !memory.WithdrawnHere(o.Version) {
-		return nil, rpc.Errorf(http.StatusConflict,
-			"nothing was rolled back: no line of %s has another good version that is not held or deleted. To go back to %s, roll back the version that replaced it; "+
-				"to withdraw %[2]s all the same, give --without-fallback", s.plan.Plant, o.Version)
-	}
-	outcome := preview.InPlant(o.Version, receipt.Twins, memory, s.rules.Account(clock.Now()))
-	receipt.Unfit = outcome.Unfit
-	for _, line := range outcome.LastFallback {
-		receipt.LastFallback = append(receipt.LastFallback, fleet.LineID(line))
-	}
-	var decisions []plan.Decision
-	for _, v := range versions {
-		decisions = append(decisions, plan.Decision{Local: plan.Local{Kind: o.Kind, Version: v}})
-	}
-	return decisions, nil
 }
 
 // allowStop covers only the departures that the line's nodes wait for now, so that it does not outlast its cause.

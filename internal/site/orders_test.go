@@ -44,8 +44,8 @@ func TestAPlantsRollbackOfAHeldVersionsBaselineMustBeMeant(t *testing.T) {
 	}
 	s := &site{plan: p, rules: relay.New(0, 1, 2, 1, relay.Memory{})}
 	s.rules.Take(0, p, &plan.Signed{})
-	for order, refused := range map[api.Order]bool{{Version: "v1"}: true, {Version: "v1", WithoutFallback: true}: false, {Version: "v2"}: false} {
-		if _, err := s.rollBack(order, &api.Receipt{}); (err != nil) != refused {
+	for order, refused := range map[*api.Order]bool{{Version: "v1"}: true, {Version: "v1", WithoutFallback: true}: false, {Version: "v2"}: false} {
+		if _, err := s.rollBack(*order, &api.Receipt{}); (err != nil) != refused {
 			t.Errorf("%+v gives %v", order, err)
 		}
 	}

@@ -69,14 +69,18 @@ type Update struct {
 	Withdrawals []Withdrawal   `json:"withdrawals,omitempty"`
 }
 
-// Of returns what the update says of one version's tallies.
-func (u Update) Of(v plan.Version) Update {
-	return Update{
-		Format:   u.Format,
-		Unpaired: withPlants(nil, v, u.Unpaired[v]),
-		Tallies:  slices.DeleteFunc(slices.Clone(u.Tallies), func(t health.Tally) bool { return t.Version != v }),
-		Dropped:  slices.DeleteFunc(slices.Clone(u.Dropped), func(k health.Key) bool { return k.Version != v }),
+// Of returns what the update says of some versions' tallies.
+func (u Update) Of(versions ...plan.Version) Update {
+	chosen := plan.SetOf(versions...)
+	of := Update{
+		Format:  u.Format,
+		Tallies: slices.DeleteFunc(slices.Clone(u.Tallies), func(t health.Tally) bool { return !chosen[t.Version] }),
+		Dropped: slices.DeleteFunc(slices.Clone(u.Dropped), func(k health.Key) bool { return !chosen[k.Version] }),
 	}
+	for _, v := range versions {
+		of.Unpaired = withPlants(of.Unpaired, v, u.Unpaired[v])
+	}
+	return of
 }
 
 // With returns the log after the update.

@@ -70,6 +70,9 @@ type Excuse struct {
 // Rollback withdraws a version for ever. To, if set, becomes the newest good version of the lines that it leaves.
 type Rollback struct {
 	Version, To plan.Version
+	// Versions and Meta take the place of Version for a set: those named, and all that were published with that metadata.
+	Versions []plan.Version    `json:",omitempty"`
+	Meta     map[string]string `json:",omitempty"`
 	// WithoutFallback goes ahead even if none of the version's lines has another good one.
 	WithoutFallback bool `json:",omitempty"`
 	// Evidence is what the gate has on the version's running rollout. It is no part of the request, and may differ on a retry.

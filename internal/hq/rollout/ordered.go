@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // notableDelay is more than an ordinary rollback takes from its order to its commit.
@@ -20,16 +21,23 @@ func (d *draft) noteSuspensions(req Request) {
 		return !d.fulfils(o.Decision) || o.By == req.By && req.Time.Sub(o.Time) < notableDelay
 	})
 	for _, o := range slices.SortedFunc(slices.Values(orders), func(a, b plan.Order) int { return a.Time.Compare(b.Time) }) {
-		d.detail("%s", hadOrdered(o.Decision))
+		if words := hadOrdered(o.Decision); o.Set == nil || !slices.Contains(d.entry.Details, words) {
+			d.detail("%s", words)
+		}
 		if d.entry.Ordered.IsZero() && o.Time.Before(req.Time) {
 			d.entry.Ordered = o.Time.UTC()
 		}
 	}
 }
 
+// hadOrdered has the same words for all orders of a set, so that the history notes them once.
 func hadOrdered(o plan.Decision) string {
+	what := string(o.Version)
+	if o.Set != nil {
+		what = "a set of " + prose.Count(o.Set.Size, "version")
+	}
 	return fmt.Sprintf("%s had ordered the rollback of %s at %s, which suspended it until HQ could save that. Reason: %s",
-		o.By, o.Version, o.Time.UTC().Format(time.RFC3339), cmp.Or(o.Reason, "none was given"))
+		o.By, what, o.Time.UTC().Format(time.RFC3339), cmp.Or(o.Reason, "none was given"))
 }
 
 // Overtook reports whether the version was withdrawn without the leader knowing of this order, so that the history lacks it.
@@ -42,7 +50,8 @@ func (s *State) Overtook(o plan.Decision) bool {
 	detail := hadOrdered(o)
 	return !slices.ContainsFunc(s.History, func(e *api.Entry) bool {
 		prompt := e.Action == api.ActionRollback && e.Time.Sub(o.Time) < notableDelay
-		own := e.Version == o.Version && e.By == o.By && (prompt || e.Request != "" && e.Request == o.Request)
+		asked := e.Request != "" && (e.Request == o.Request || e.Request == o.Asked())
+		own := e.By == o.By && (prompt || asked) && (e.Version == o.Version || o.Set != nil && s.concerns(e, o.Version))
 		return own || slices.Contains(e.Details, detail)
 	})
 }

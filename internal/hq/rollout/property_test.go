@@ -53,6 +53,7 @@ func TestRandomCommands(t *testing.T) {
 			checkDeleted(t, next, spare)
 			checkHolds(t, s, c, next)
 			checkRepeat(t, c, next)
+			checkSet(t, s, c, next)
 			checkEvidence(t, next)
 			s, past = next, append(past, next)
 		}
@@ -100,6 +101,7 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 		Excuse{v, fleet.Scope(plant)}, Rollback{Version: v}, Rollback{Version: v, To: other, WithoutFallback: true}, DeleteModel{v},
 		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest, 0, nil}, RevokeToken{string(v)},
 		Heard{Plant: plant, Local: plan.Local{Kind: kind, Version: v}},
+		set(v, other), Rollback{Versions: []plan.Version{v, other, "v2"}, WithoutFallback: true},
 		Skip{v, scope}, Lift{Version: v, Scope: scope}, Freeze{}, Unfreeze{},
 		Open{Run: plan.RunID(len(past)), Copies: past[len(past)-1:]},
 	}

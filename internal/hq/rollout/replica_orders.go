@@ -20,6 +20,7 @@ func NewReplicaOrders(onDisk plan.Orders) *ReplicaOrders {
 
 // Issue returns the order that anticipates an authorized request, or nil if there is to be none. answered says that the
 // replica has applied HQ's answer to the request. If its disk has lost that answer, the refusal voids the order.
+// For a set it issues an order for each version, and returns the first.
 func (r *ReplicaOrders) Issue(s *State, req Request, answered bool, sign func(plan.Decision) (plan.Order, error)) (*plan.Order, error) {
 	if answered {
 		return nil, nil
@@ -30,16 +31,26 @@ func (r *ReplicaOrders) Issue(s *State, req Request, answered bool, sign func(pl
 		return nil, nil
 	}
 	// A script that repeats the command until it succeeds would otherwise send every node a new order each time.
-	repeats := func(o plan.Order) bool { return o.Version == d.Version && o.By == d.By && o.Epoch == d.Epoch }
+	repeats := func(o plan.Order) bool {
+		return o.Version == d.Version && o.By == d.By && o.Epoch == d.Epoch && asksTheSame(o.Set, d.Set)
+	}
 	if i := slices.IndexFunc(standing, repeats); i >= 0 {
 		return new(standing[i]), nil
 	}
-	o, err := sign(d)
-	if err != nil {
-		return nil, err
+	var orders plan.Orders
+	for _, d := range suspensionsOf(s, req.Command.(Rollback), d) {
+		o, err := sign(d)
+		if err != nil {
+			return nil, err
+		}
+		orders = append(orders, o)
 	}
-	r.Hear(s, o)
-	return &o, nil
+	r.Hear(s, orders...)
+	return &orders[0], nil
+}
+
+func asksTheSame(a, b *plan.OrderSet) bool {
+	return a == b || a != nil && b != nil && a.Size == b.Size && a.Asks(b.Versions, b.Meta)
 }
 
 // Hear takes verified orders as another replica has ranked them, and reports whether one is new and stands.

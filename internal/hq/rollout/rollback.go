@@ -14,11 +14,11 @@ import (
 )
 
 func (c Rollback) decide(d *draft) error {
-	if _, err := plan.ParseVersion(string(c.Version)); err != nil {
-		return BadInput("%w", err)
+	if c.IsSet() {
+		return c.decideSet(d)
 	}
-	if _, known := d.Models[c.Version]; !known && !d.IsWithdrawn(c.Version) && !d.keepNotedVersion(c.Version) {
-		return unpublished(c.Version)
+	if err := checkKnown(d, c.Version); err != nil {
+		return err
 	}
 	if c.To != "" && c.To == c.Version {
 		return BadInput("--to names the version that is being rolled back")
@@ -51,6 +51,26 @@ func (c Rollback) decide(d *draft) error {
 	if c.To != "" {
 		c.redirect(d, &before, leaving)
 	}
+	warnOfFallbacks(&before, d, model)
+	if len(d.patches) == 0 && d.isNewReason(c.Version, api.ActionRollback) {
+		d.say(api.ActionNote, c.Version, "%s is already rolled back; this reason is added to its history", c.Version)
+	}
+	return nil
+}
+
+// checkKnown refuses the rollback of a version that neither HQ nor a diverged plant has had.
+func checkKnown(d *draft, v plan.Version) error {
+	if _, err := plan.ParseVersion(string(v)); err != nil {
+		return BadInput("%w", err)
+	}
+	if _, known := d.Models[v]; !known && !d.IsWithdrawn(v) && !d.keepNotedVersion(v) {
+		return unpublished(v)
+	}
+	return nil
+}
+
+// warnOfFallbacks names the lines that a rollback leaves without a sound version of the model name, or with only one.
+func warnOfFallbacks(before *State, d *draft, model fleet.ModelName) {
 	if bare := d.Fleet.Cover(func(line fleet.LineID) bool {
 		return preview.LosesLastFallback(d.undeleted(before.Fallbacks(model.On(line))), d.undeleted(d.Fallbacks(model.On(line))))
 	}); len(bare) > 0 {
@@ -67,16 +87,12 @@ func (c Rollback) decide(d *draft) error {
 		d.detail("%s has only versions left that it has not taken, that are held, or that are for its former product, so its verdicts are marked: %s",
 			prose.Some(on), remedy)
 	}
-	if len(d.patches) == 0 && d.isNewReason(c.Version, api.ActionRollback) {
-		d.say(api.ActionNote, c.Version, "%s is already rolled back; this reason is added to its history", c.Version)
-	}
-	return nil
 }
 
 // isNewReason reports whether the request gives a reason for the action that the version's history lacks.
 func (d *draft) isNewReason(v plan.Version, action api.Action) bool {
 	return d.entry.Reason != "" && !slices.ContainsFunc(d.History, func(e *api.Entry) bool {
-		return e.Version == v && e.By == d.entry.By && e.Reason == d.entry.Reason && (e.Action == action || e.Action == api.ActionNote)
+		return e.IsAbout(v) && e.By == d.entry.By && e.Reason == d.entry.Reason && (e.Action == action || e.Action == api.ActionNote)
 	})
 }
 
@@ -84,16 +100,8 @@ func (d *draft) isNewReason(v plan.Version, action api.Action) bool {
 // It is most likely typed for "back to this version".
 func (c Rollback) checkFallback(before *State, after *draft, leaving map[fleet.LineID]bool) error {
 	model := after.NameOf(c.Version)
-	bare, fallsBack := after.divergedLosses(before, model)
-	if len(bare) > 0 {
-		after.detail("no good version is left on %s, whose plant has diverged", prose.Some(bare))
-	}
-	if c.To != "" || c.WithoutFallback || fallsBack {
-		return nil
-	}
-	loses := func(line fleet.LineID) bool { return leaving[line] && len(before.Releases(model.On(line))) > 0 }
-	lines := joinScopes(append(after.Fleet.Cover(loses), bare...))
-	if len(lines) == 0 || len(after.Fleet.Cover(func(line fleet.LineID) bool { return loses(line) && after.canJudge(model.On(line)) })) > 0 {
+	lines, stranded := leavers{model: leaving}.strands(before, after)
+	if !stranded || c.To != "" || c.WithoutFallback {
 		return nil
 	}
 	names := string(c.Version)

@@ -7,35 +7,50 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // A rollback takes effect before it is committed. Any replica whose own state would accept it suspends the version
 // with a stop order, and the leader settles that order by withdrawing the version or by refusing the request.
 
-// Plain reports whether the request is a rollback that depends on nothing but the version, as an order can.
+// Plain reports whether the request is a rollback that depends on nothing but its versions, as an order can.
 func (req Request) Plain() bool {
 	c, isRollback := req.Command.(Rollback)
 	return isRollback && c.To == "" && !c.WithoutFallback && req.Expect == nil && req.ExpectMark == 0
 }
 
 // anticipate returns the suspension that a replica with this state, which may be behind, issues for an authorized request.
+// For a set it is that of the first version, and suspensionsOf gives them all.
 // The standing orders count as withdrawals, since HQ will decide them first. Those for other model names cannot take v's
 // fallback, and to decide them all again for each request would stall the replica.
 func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bool) {
 	if !req.Plain() {
 		return plan.Decision{}, false
 	}
-	v := req.Command.(Rollback).Version
-	if s.IsWithdrawn(v) {
+	c := req.Command.(Rollback)
+	members := toSuspend(s, c)
+	if len(members) == 0 {
 		return plan.Decision{}, false
 	}
 	after := s
-	for _, o := range standing {
-		earlier := s.nameFor(o.Version, o.Files())
-		if o.Files().Same(s.Files(v)) || s.namesDiffer(earlier, v) {
+	for _, earlier := range standing.Rollbacks() {
+		var versions []plan.Version
+		matters := false
+		for _, o := range earlier {
+			name := s.nameFor(o.Version, o.Files())
+			if !slices.ContainsFunc(members, func(v plan.Version) bool { return o.Files().Same(s.Files(v)) }) {
+				versions = append(versions, name)
+				matters = matters || slices.ContainsFunc(members, func(v plan.Version) bool { return !s.namesDiffer(name, v) })
+			}
+		}
+		if !matters {
 			continue
 		}
-		if next, _, err := after.Enact(Request{By: o.By, Time: o.Time, Command: Rollback{Version: earlier}}); err == nil {
+		command := Rollback{Version: versions[0]}
+		if earlier[0].Set != nil {
+			command = Rollback{Versions: versions}
+		}
+		if next, _, err := after.Enact(Request{By: earlier[0].By, Time: earlier[0].Time, Command: command}); err == nil {
 			after = next
 		}
 	}
@@ -44,11 +59,37 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 		return plan.Decision{}, false
 	}
 	d := plan.Decision{
-		Local: plan.Local{Kind: plan.Suspension, Version: v},
+		Local: plan.Local{Kind: plan.Suspension, Version: members[0]},
 		Epoch: s.Epoch, By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID, TokenMade: s.Tokens[req.By].Created,
-	}.Stopping(s.Files(v))
+	}.Stopping(s.Files(members[0]))
+	if c.IsSet() {
+		d.Set = &plan.OrderSet{Request: req.ID, Size: len(members), Versions: c.Versions, Meta: c.Meta}
+	}
 	// After a restore, a refusal may cover epochs that are still to come.
 	return d, !s.Settles(d)
+}
+
+// toSuspend returns the versions that a rollback has yet to withdraw, in the sequence of their orders.
+func toSuspend(s *State, c Rollback) []plan.Version {
+	return oldestFirst(s, without(c.Members(s), s.IsWithdrawn))
+}
+
+// suspensionsOf returns all the decisions for a rollback, given the one from anticipate. Those of a set each have a request
+// id of their own, since a leader of release 5 decides them one by one.
+func suspensionsOf(s *State, c Rollback, first plan.Decision) (all []plan.Decision) {
+	if first.Set == nil {
+		return []plan.Decision{first}
+	}
+	rest := plan.OrderSet{Request: first.Set.Request, Size: first.Set.Size}
+	for i, v := range toSuspend(s, c) {
+		d := first.Stopping(s.Files(v))
+		d.Version, d.Request = v, fingerprint([]any{first.Request, v}).String()[:32]
+		if i > 0 {
+			d.Set = &rest
+		}
+		all = append(all, d)
+	}
+	return all
 }
 
 // namesDiffer reports whether HQ knows both versions, under different model names.
@@ -69,14 +110,17 @@ func (s *State) fulfils(d plan.Decision) bool {
 }
 
 // Settle returns the request by which the leader decides a suspension, if that is due. refusal is what HQ has
-// answered to its request already, or "".
-func (s *State) Settle(d plan.Decision, refusal string) (Request, bool) {
-	v := s.nameFor(d.Version, d.Files())
-	// A version that a restore has forgotten comes back with the plant's plan. Until then the order stands.
-	if _, known := s.Models[v]; !known || s.Settles(d) {
+// answered to its request already, or "". set has the standing orders of its set, which are decided with it.
+func (s *State) Settle(d plan.Decision, refusal string, set ...plan.Order) (Request, bool) {
+	if !isDue(s, d) {
 		return Request{}, false
 	}
+	v := s.nameFor(d.Version, d.Files())
 	req := Request{ID: d.Request, By: d.By, Reason: d.Reason, Command: Rollback{Version: v}}
+	refuse := Refuse{Version: d.Version, Issued: d.Epoch, Suspended: true}
+	if d.Set != nil && !s.IsWithdrawn(v) {
+		req, refuse.Also = settleSet(s, d, set)
+	}
 	if s.IsWithdrawn(v) {
 		// Plants hold the order against the name too, until a refusal lifts it.
 		refusal = "the order meant other files, which are rolled back as " + string(v)
@@ -87,10 +131,37 @@ func (s *State) Settle(d plan.Decision, refusal string) (Request, bool) {
 	} else if _, _, err := s.Decide(req); err != nil {
 		refusal = err.Error()
 	}
-	if refusal != "" {
-		req = Request{By: d.By, Reason: d.Reason, Command: Refuse{Version: d.Version, Why: refusal, Issued: d.Epoch, Suspended: true}}
+	if refuse.Why = refusal; refusal != "" {
+		req = Request{By: d.By, Reason: d.Reason, Command: refuse}
 	}
 	return req, true
+}
+
+// isDue reports whether the leader can decide the suspension, and has yet to. A version that a restore has forgotten comes
+// back with the plant's plan. Until then its order stands.
+func isDue(s *State, d plan.Decision) bool {
+	_, known := s.Models[s.nameFor(d.Version, d.Files())]
+	return known && !s.Settles(d)
+}
+
+// settleSet returns the rollback of a set's orders, with the versions that they name besides d's. That is the operator's own
+// request if its names still mean the same, so that a retry gets its answer and its metadata selects what a replica that
+// was behind has missed. Orders that are left over then go back together, under no request's id.
+func settleSet(s *State, d plan.Decision, set plan.Orders) (req Request, others []plan.Version) {
+	versions, asked := []plan.Version{s.nameFor(d.Version, d.Files())}, Rollback{Versions: d.Set.Versions, Meta: d.Set.Meta}
+	for _, o := range set {
+		if name := s.nameFor(o.Version, o.Files()); o.Version != d.Version && isDue(s, o.Decision) && !s.IsWithdrawn(name) {
+			versions, others = append(versions, name), append(others, o.Version)
+		}
+	}
+	req = Request{By: d.By, Reason: d.Reason, Command: Rollback{Versions: versions}}
+	whole := len(versions) == d.Set.Size && versions[0] == d.Version && slices.Equal(versions[1:], others)
+	if whole && asked.IsSet() && s.MadeBy(d.Set.Request) == nil {
+		if _, err := asked.checkSet(&draft{State: *s, before: s}); err == nil {
+			req.ID, req.Command = d.Set.Request, asked
+		}
+	}
+	return req, others
 }
 
 // tokenRevoked reports whether the order was given with a token that is revoked. Another may have that one's name by now.
@@ -106,29 +177,40 @@ func (s *State) tokenRevoked(d plan.Decision) bool {
 // Refuse lifts the suspensions of a version that the request's token has caused so far, on whichever replica.
 type Refuse struct {
 	Version plan.Version
-	Why     string
+	// Also has the rest of a set.
+	Also []plan.Version `json:",omitempty"`
+	Why  string
 	// Suspended says that such an order is known to exist, and Issued is its epoch.
 	Suspended bool
 	Issued    plan.Epoch
 }
 
 func (c Refuse) decide(d *draft) error { //nolint:unparam // Command needs the result
-	if d.withdrawnInAllSenses(c.Version) {
+	versions := without(append([]plan.Version{c.Version}, c.Also...), d.withdrawnInAllSenses)
+	if len(versions) == 0 {
 		return nil
 	}
-	refusal := plan.Refusal{Token: d.entry.By, Version: c.Version, Epoch: max(d.raise(), c.Issued+1)}
-	var others []plan.Refusal
+	lifted, earlier := plan.SetOf(versions...), map[plan.Version]plan.Epoch{}
+	var refusals []plan.Refusal
 	for _, r := range d.Refusals {
-		if r.Token == refusal.Token && r.Version == refusal.Version {
-			refusal.Epoch = max(refusal.Epoch, r.Epoch)
+		if r.Token == d.entry.By && lifted[r.Version] {
+			earlier[r.Version] = r.Epoch
 		} else if !d.withdrawnInAllSenses(r.Version) {
-			others = append(others, r)
+			refusals = append(refusals, r)
 		}
 	}
-	d.put(Patch{Refusals: append(others, refusal)})
-	d.say(api.ActionRefuse, c.Version, "refused to roll back %s", c.Version)
-	if c.Suspended {
-		d.say(api.ActionLift, c.Version, "refused to roll back %s, which a replica had suspended: it returns to service", c.Version)
+	for _, v := range versions {
+		refusals = append(refusals, plan.Refusal{Token: d.entry.By, Version: v, Epoch: max(d.raise(), c.Issued+1, earlier[v])})
+	}
+	d.put(Patch{Refusals: refusals})
+	d.say(api.ActionRefuse, versions[0], "refused to roll back %s", prose.Some(versions))
+	if len(versions) > 1 {
+		d.entry.Versions = versions
+	}
+	if c.Suspended && len(versions) == 1 {
+		d.say(api.ActionLift, versions[0], "refused to roll back %s, which a replica had suspended: it returns to service", versions[0])
+	} else if c.Suspended {
+		d.say(api.ActionLift, versions[0], "refused to roll back %s, which a replica had suspended: they return to service", prose.Some(versions))
 	}
 	d.detail("%s", c.Why)
 	return nil
@@ -136,10 +218,13 @@ func (c Refuse) decide(d *draft) error { //nolint:unparam // Command needs the r
 
 // withdrawnInAllSenses reports whether v is withdrawn, and each lost version of that name too. No order for it then needs a refusal.
 func (s *State) withdrawnInAllSenses(v plan.Version) bool {
+	if !s.IsWithdrawn(v) {
+		return false
+	}
 	for own := range s.Models {
 		if !s.IsWithdrawn(own) && s.nameFor(v, s.Files(own)) == own {
 			return false
 		}
 	}
-	return s.IsWithdrawn(v)
+	return true
 }

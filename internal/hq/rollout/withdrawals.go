@@ -174,6 +174,12 @@ func (s *State) withTwins(v plan.Version) string {
 
 // withdraw rolls back a version's files in every generation so far, and records that under each of their names.
 func (d *draft) withdraw(v plan.Version, why string) {
+	withdrawFiles(d, v, why)
+	d.nameSameWeights(v)
+}
+
+// withdrawFiles is withdraw, and says nothing of the versions that stay.
+func withdrawFiles(d *draft, v plan.Version, why string) {
 	exposed := d.exposed(v)
 	for _, twin := range without(d.twins(v), d.IsWithdrawn) {
 		d.withdrawOnly(twin, fmt.Sprintf("it has the same files as %s, which was %s", v, why))
@@ -182,7 +188,6 @@ func (d *draft) withdraw(v plan.Version, why string) {
 	}
 	d.withdrawOnly(v, why)
 	d.withdrawLaterGenerations(v)
-	d.nameSameWeights(v)
 	// Whoever waits for this rollback waits for the lines that ran a twin too.
 	if w := d.Withdrawn[v]; len(exposed) > len(w.Exposed) {
 		w.Exposed, w.Finished = joinScopes(exposed), 0

@@ -20,13 +20,20 @@ type Suspension struct {
 func (s Suspension) Reach() string {
 	const named = 8
 	if len(s.Obeying) == 0 {
-		return fmt.Sprintf("%s is to be suspended, and this replica has reached no plant", s.Version)
+		return fmt.Sprintf("%s is to be suspended, and this replica has reached no plant", s.subject())
 	}
-	text := fmt.Sprintf("%s is suspended in %s", s.Version, prose.List(s.Obeying, named))
+	text := fmt.Sprintf("%s is suspended in %s", s.subject(), prose.List(s.Obeying, named))
 	if len(s.Missed) > 0 {
 		text += "; this replica has not reached " + prose.List(s.Missed, named)
 	}
 	return text
+}
+
+func (s Suspension) subject() string {
+	if s.Set != nil {
+		return "A set of " + prose.Count(s.Set.Size, "version")
+	}
+	return string(s.Version)
 }
 
 // suspensionsOf returns the orders against a version, the one that reaches furthest first.
@@ -38,10 +45,10 @@ func (p *pages) suspensionsOf(name plan.Version) []Suspension {
 
 // suspended returns a sentence on each suspended version, to follow the cause of a lost majority on every page.
 func (p *pages) suspended() (text string) {
-	var named []plan.Version
+	var named []string
 	for _, s := range p.replica.Suspensions() {
-		if !slices.Contains(named, s.Version) {
-			named, text = append(named, s.Version), text+". "+s.Reach()
+		if !slices.Contains(named, s.subject()) {
+			named, text = append(named, s.subject()), text+". "+s.Reach()
 		}
 	}
 	return text

@@ -96,6 +96,8 @@ func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, re
 		p.Act("/rollouts/{version}/"+verb, func(v *ui.Visit) (string, error) { return p.steer(v, verb) })
 	}
 	p.Act("/rollbacks/{version}", p.rollBack)
+	p.Show(pathSet, p.rollbackSet)
+	p.Act(pathSet, p.rollBackSet)
 	p.Otherwise(noSuchCall)
 	return p.Room
 }

@@ -199,6 +199,8 @@ func (d *desk) meddle(ctx context.Context, random *rand.Rand, of fleet.ModelName
 			d.change(ctx, api.ActionRollback, r, guarded)
 		case roll < 72:
 			d.localRollback(ctx, plant, r.Version)
+		case roll < 74:
+			d.rollBackNewest(ctx, d.hq, of)
 		}
 	}
 }

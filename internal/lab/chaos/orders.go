@@ -9,6 +9,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/plan"
@@ -40,8 +41,31 @@ func (b blow) rollBackRecentAt(replica string) error {
 	if !ok || b.desk.holding.Load() {
 		return nil
 	}
-	_, err := b.desk.rollBackAt(b.ctx, replica, "", r.Version)
-	return err
+	if b.dice%3 > 0 {
+		_, err := b.desk.rollBackAt(b.ctx, replica, "", r.Version)
+		return err
+	}
+	hq, err := b.desk.lab.Replica(replica, "")
+	if err != nil {
+		return err
+	}
+	defer hq.Close()
+	b.desk.rollBackNewest(b.ctx, hq, "")
+	return nil
+}
+
+// rollBackNewest rolls back both of the versions that recent draws from, as one change.
+func (d *desk) rollBackNewest(ctx context.Context, hq *hqclient.Client, of fleet.ModelName) {
+	var set api.RollbackSet
+	d.shelf.Lock()
+	for _, r := range d.releases[of][max(0, len(d.releases[of])-2):] {
+		set.Versions = append(set.Versions, r.Version)
+	}
+	d.shelf.Unlock()
+	c := d.begin(api.ActionRollback, set.Versions[0])
+	c.Versions = set.Versions
+	result, err := hq.RollbackSet(ctx, api.RollbackSetRequest{Options: api.Options{Reason: c.ID}, RollbackSet: set})
+	d.finishChange(c, result.Result, err)
 }
 
 // rollBackAt sends a plain rollback to one replica. revoked, if set, is a token that the majority has revoked.

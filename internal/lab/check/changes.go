@@ -150,13 +150,15 @@ func (r *Record) step(made int, op operation) (ok bool, next int) {
 	case op.Expect != nil && *op.Expect != newest.Epoch:
 		return false, made
 	case e != nil:
-		same := op.Outcome != Changed || op.Epoch == e.Epoch && op.Action == e.Action && op.Version == e.Version
+		same := op.Outcome != Changed || op.Epoch == e.Epoch && op.Action == e.Action && slices.Contains(op.named(), e.Version)
 		return same && e.Seq == newest.Seq+1, made + 1
 	case op.Action == Read:
 		return op.Seq == newest.Seq && op.Epoch == newest.Epoch && op.Text == newest.Summary, made
 	case op.Action == api.ActionRollback:
-		done := func(e *api.Entry) bool { return e.Action == op.Action && e.Version == op.Version }
-		return op.Epoch == newest.Epoch && slices.ContainsFunc(r.history[:made], done), made
+		stays := func(v plan.Version) bool {
+			return !slices.ContainsFunc(r.history[:made], func(e *api.Entry) bool { return e.Action == op.Action && e.IsAbout(v) })
+		}
+		return op.Epoch == newest.Epoch && !slices.ContainsFunc(op.named(), stays), made
 	}
 	return op.Epoch == newest.Epoch, made
 }

@@ -86,15 +86,17 @@ const (
 // Call is what an operator asked for, and got.
 type Call struct {
 	// ID is unique, and goes into HQ's history as the reason.
-	ID       string        `json:"id"`
-	Action   api.Action    `json:"action"`
-	Version  plan.Version  `json:"version,omitempty"`
-	Plant    fleet.PlantID `json:"plant,omitempty"`
-	Expect   *plan.Epoch   `json:"expect_epoch,omitempty"`
-	Sent     time.Duration `json:"sent_ns"`
-	Received time.Duration `json:"received_ns"`
-	Outcome  Outcome       `json:"outcome"`
-	Epoch    plan.Epoch    `json:"epoch,omitempty"`
+	ID      string       `json:"id"`
+	Action  api.Action   `json:"action"`
+	Version plan.Version `json:"version,omitempty"`
+	// Versions has the set of a rollback of several, of which Version is one.
+	Versions []plan.Version `json:"versions,omitempty"`
+	Plant    fleet.PlantID  `json:"plant,omitempty"`
+	Expect   *plan.Epoch    `json:"expect_epoch,omitempty"`
+	Sent     time.Duration  `json:"sent_ns"`
+	Received time.Duration  `json:"received_ns"`
+	Outcome  Outcome        `json:"outcome"`
+	Epoch    plan.Epoch     `json:"epoch,omitempty"`
 	// Suspended says that the answer to a rollback was a stop order, and Revoked that HQ had revoked its token.
 	Suspended bool `json:"suspended,omitempty"`
 	Revoked   bool `json:"revoked,omitempty"`
@@ -105,6 +107,14 @@ type Call struct {
 	// Logs says of each replica whether its log's file had an acknowledged change, between Received and Searched.
 	Logs     map[string]bool `json:"logs,omitempty"`
 	Searched time.Duration   `json:"searched_ns,omitempty"`
+}
+
+// named returns the versions that the call is about.
+func (c Call) named() []plan.Version {
+	if len(c.Versions) > 0 {
+		return c.Versions
+	}
+	return []plan.Version{c.Version}
 }
 
 // Fault is something that was done to processes. It may have acted from Began, and did from InForce until Ending.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel/internal/api"
+	"kestrel/internal/plan"
 )
 
 // checkOrders makes sure that HQ decides each rollback that a replica answered with a stop order, and withdraws
@@ -17,14 +18,14 @@ func (r *Record) checkOrders(f *Finding) {
 		if !c.Suspended {
 			continue
 		}
-		decides := func(e *api.Entry) bool {
-			return e.Version == c.Version && (e.Action == api.ActionRollback || isRefusal(e))
+		undecided := func(v plan.Version) bool {
+			return !slices.ContainsFunc(r.history, func(e *api.Entry) bool { return e.IsAbout(v) && (e.Action == api.ActionRollback || isRefusal(e)) })
 		}
 		// Nothing is promised if every disk with the order is lost.
 		losesOrder := func(x Fault) bool {
 			return x.Lossy && x.hits("hq") && x.Ended > c.Sent && x.Began < c.Received+r.setup.RollbackLimit
 		}
-		if slices.ContainsFunc(r.history, decides) {
+		if !slices.ContainsFunc(c.named(), undecided) {
 			decided++
 		} else if !slices.ContainsFunc(r.faults, losesOrder) {
 			f.breach("%s suspended %s at %s, and HQ never decided it", c.ID, c.Version, stamped(c.Received))

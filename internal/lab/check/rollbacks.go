@@ -41,7 +41,9 @@ func (r *Record) checkRollbacks(t *timeline) Finding {
 		}
 		for _, c := range r.calls {
 			if c.Action == LocalRollback && c.Outcome == Changed && fleet.Scope(c.Plant) == plant {
-				reach(c.Version, c.Sent, c.Received, func(x Fault) bool { return x.hits(plant) && !x.CutOff })
+				for _, v := range c.named() {
+					reach(v, c.Sent, c.Received, func(x Fault) bool { return x.hits(plant) && !x.CutOff })
+				}
 			}
 		}
 	}

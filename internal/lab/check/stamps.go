@@ -155,7 +155,7 @@ func (r *Record) rolledBack(t *timeline, node fleet.NodeID, last judged, by time
 		rollback := c.Action == api.ActionRollback && c.Expect == nil || c.Action == LocalRollback && c.Plant == node.Plant()
 		refusal := t.refused[c.ID]
 		lifted := refusal != nil && last.epoch > refusal.Epoch && c.Received < last.sent
-		return rollback && c.Version == v && c.Sent < by && !lifted
+		return rollback && slices.Contains(c.named(), v) && c.Sent < by && !lifted
 	})
 }
 

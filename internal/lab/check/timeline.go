@@ -74,9 +74,11 @@ func (r *Record) timeline() *timeline {
 		case api.ActionCancel:
 			end(e.Version, e.Epoch)
 		case api.ActionRollback:
-			t.withdrawn[e.Version] = e
+			for _, v := range append([]plan.Version{e.Version}, e.Versions...) {
+				t.withdrawn[v] = e
+			}
 			for v := range running {
-				if v == e.Version || strings.Contains(strings.Join(e.Details, "\n"), "cancelled the rollout of "+string(v)+",") {
+				if e.IsAbout(v) || strings.Contains(strings.Join(e.Details, "\n"), "cancelled the rollout of "+string(v)+",") {
 					end(v, e.Epoch)
 				}
 			}

@@ -116,7 +116,12 @@ func (r *replica) receive(req *rollbackRequest) *plan.Order {
 	if s.Epoch < w.hq.state().Epoch {
 		w.seen["stale replica's order"]++
 	}
-	r.owed = append(r.owed, *order)
+	if order.Set != nil {
+		w.seen["suspension of a set"]++
+		set := slices.DeleteFunc(slices.Clone(r.rules.Standing(s)), func(o plan.Order) bool { return !o.InSetWith(&order.Decision) })
+		req.sets = append(req.sets, set)
+	}
+	r.owed = append(r.owed, w.setOf(*order)...)
 	r.tellPlants(*order)
 	r.keepReporting()
 	return order
@@ -131,7 +136,7 @@ func (r *replica) tellPlants(o plan.Order) {
 	for _, p := range w.plants {
 		for _, a := range p.agents {
 			if w.chance(0.7) {
-				w.after(late, func() { r.send(&a.process, func() { a.obey(plan.Orders{o}); a.update() }) })
+				w.after(late, func() { r.send(&a.process, func() { a.obey(w.setOf(o)); a.update() }) })
 			}
 		}
 	}

@@ -8,22 +8,28 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 )
 
 // rollbackRequest is an operator's rollback, of which any replica may get a copy: one that is behind, deposed or alone too.
 type rollbackRequest struct {
 	rollout.Request
+	// also has the rest of a set.
 	version plan.Version
+	also    []plan.Version
 	// answer is the place in the log of the leader's refusal, or zero. refused says that the command has exited 1.
 	answer   int
 	refusal  string
 	refused  bool
 	promises []promise
+	// sets has the orders that each replica has issued for a set.
+	sets []plan.Orders
 }
 
 // promise is an exit 3. It holds for as long as the replica keeps its disk.
@@ -54,11 +60,28 @@ func (w *world) askReplica() {
 	if len(w.requests) > 0 && w.chance(0.3) {
 		v = w.requests[len(w.requests)-1].version
 	}
-	w.sendRollback(pick(w, tokens), v)
+	w.sendRollback(pick(w, tokens), v, w.setMates(v)...)
 }
 
-func (w *world) sendRollback(token string, v plan.Version) {
+// setMates now and then draws versions that go back together with v. They are some line's newest, and so its fallbacks.
+func (w *world) setMates(v plan.Version) (also []plan.Version) {
+	if !w.chance(0.3) {
+		return nil
+	}
+	good := w.hq.state().Releases(fleet.TrackID{Line: pick(w, w.nodes()).ID.Line()})
+	for _, r := range good[:min(len(good), 1+w.IntN(2))] {
+		if r.Version != v && !slices.Contains(also, r.Version) {
+			also = append(also, r.Version)
+		}
+	}
+	return also
+}
+
+func (w *world) sendRollback(token string, v plan.Version, also ...plan.Version) {
 	req := &rollbackRequest{version: v, Request: rollout.Request{ID: fmt.Sprint("request-", len(w.requests)), By: token, Command: rollout.Rollback{Version: v}}}
+	if len(also) > 0 {
+		req.also, req.Command = also, rollout.Rollback{Versions: append([]plan.Version{v}, also...)}
+	}
 	if w.chance(0.2) {
 		req.Expect = new(w.hq.state().Epoch)
 	}
@@ -143,7 +166,7 @@ func (w *world) recordRefusal(req *rollbackRequest) {
 		}
 	}
 	w.hq.after(pick(w, []time.Duration{150 * time.Millisecond, time.Second}), func() {
-		w.commitNow(rollout.Request{By: req.By, Command: rollout.Refuse{Version: req.version, Why: req.refusal}})
+		w.commitNow(rollout.Request{By: req.By, Command: rollout.Refuse{Version: req.version, Also: req.also, Why: req.refusal}})
 		req.refused = true
 		if w.stormy {
 			w.afterRefusal(req)
@@ -169,7 +192,7 @@ func (w *world) afterRefusal(req *rollbackRequest) {
 func (w *world) decided(o plan.Order) bool {
 	s := w.hq.state()
 	return s.IsWithdrawn(o.Version) || slices.ContainsFunc(s.History, func(e *api.Entry) bool {
-		return (e.Action == api.ActionRefuse || e.Action == api.ActionLift) && e.By == o.By && e.Version == o.Version && e.Epoch > o.Epoch
+		return (e.Action == api.ActionRefuse || e.Action == api.ActionLift) && e.By == o.By && e.IsAbout(o.Version) && e.Epoch > o.Epoch
 	})
 }
 
@@ -178,13 +201,23 @@ func (w *world) decided(o plan.Order) bool {
 func (w *world) settle(o plan.Order) {
 	refusal := ""
 	for _, req := range w.requests {
-		if req.ID == o.Request && !req.refused {
+		if req.ID == o.Asked() && !req.refused {
 			refusal = req.refusal
 		}
 	}
-	if req, due := w.hq.state().Settle(o.Decision, refusal); due {
+	if req, due := w.hq.state().Settle(o.Decision, refusal, w.setOf(o)...); due {
 		w.commitNow(req)
 	}
+}
+
+// setOf returns the orders that travel with one, which is among them.
+func (w *world) setOf(o plan.Order) plan.Orders {
+	for _, req := range w.requests {
+		if i := slices.IndexFunc(req.sets, func(set plan.Orders) bool { return set.Has(o.ID) }); i >= 0 {
+			return req.sets[i]
+		}
+	}
+	return plan.Orders{o}
 }
 
 func (w *world) commitNow(req rollout.Request) {
@@ -235,6 +268,7 @@ func (n *node) checkSuspensions(d swap.Duty, was plan.Version) {
 	suspended := func(v plan.Version) bool {
 		return slices.ContainsFunc(m.Orders, func(o plan.Order) bool { return o.Kind == plan.Suspension && o.Version == v })
 	}
+	n.checkSets(m, was, d.Version)
 	var allowed, unsuspended int
 	if line := m.Plan.Line(n.ID.Line()); line != nil {
 		for _, r := range line.Good {
@@ -255,6 +289,22 @@ func (n *node) checkSuspensions(d swap.Duty, was plan.Version) {
 	}
 	if allowed > 0 && d.Version == "" && was == "" && n.rules.Poll(n.clock(), 0).Poll.Report.Cause == health.NoGoodVersion {
 		n.w.fail("suspensions leave %s with no version", n.ID)
+	}
+}
+
+// checkSets checks that a set's orders alone never move a node from one of its versions to another.
+func (n *node) checkSets(m fence.Memory, was, is plan.Version) {
+	for _, set := range m.Orders.Rollbacks() {
+		has := func(v plan.Version) bool {
+			return slices.ContainsFunc(set, func(o plan.Order) bool { return o.Version == v })
+		}
+		if was == is || !has(was) || !has(is) {
+			continue
+		}
+		alone := !slices.ContainsFunc(m.Orders.Without(set.IDs()), func(o plan.Order) bool { return o.Kind == plan.Suspension })
+		if line := m.Line(n.ID.Line()); alone && line.Suspended(was) && !line.Suspended(is) {
+			n.w.fail("%s goes from %s to %s, which go back together", n.ID, was, is)
+		}
 	}
 }
 

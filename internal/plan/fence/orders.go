@@ -72,7 +72,8 @@ func (m *Memory) WithdrawnHere(v plan.Version) bool {
 
 // Suspended reports whether the line should leave the version because a replica has suspended it. One that would take
 // the line's last good version does not count. Orders are weighed as they arrived, so that no later suspension or hold
-// brings back what an earlier one has stopped. Their signed times are from different clocks.
+// brings back what an earlier one has stopped. Their signed times are from different clocks. The orders of one set count
+// together or not at all, so that the line never goes from one of its versions to another.
 //
 // A node asks this of every track's releases at each step, so an order for another track must cost it only a glance.
 func (f Fence) Suspended(v plan.Version) bool {
@@ -94,8 +95,23 @@ func (f Fence) Suspended(v plan.Version) bool {
 			left = append(left, filedRelease{r, f.memory.Plan.Files(r.Version)})
 		}
 	}
+	var weighed []*plan.Decision
 	for i := range orders[:last+1] {
-		stopped := func(r filedRelease) bool { return r.suspendedBy(&orders[i]) }
+		together := orders[i : i+1]
+		if o := &orders[i].Decision; o.Set != nil {
+			if slices.ContainsFunc(weighed, o.InSetWith) {
+				continue
+			}
+			weighed, together = append(weighed, o), orders[i:]
+		}
+		stopped := func(r filedRelease) bool {
+			for j := range together {
+				if r.suspendedBy(&together[j]) && (j == 0 || together[j].InSetWith(&together[0].Decision)) {
+					return true
+				}
+			}
+			return false
+		}
 		rest := without(left, stopped)
 		good := func(r filedRelease) bool { return !f.IsFormer(r.Version) && !f.withOrders(orders[:i]).Held(r.Release) }
 		if len(rest) == 0 || len(rest) < len(left) && !slices.ContainsFunc(rest, good) && slices.ContainsFunc(left, good) {

@@ -29,7 +29,8 @@ func InPlant(v plan.Version, twins []plan.Version, memory fence.Memory, rows []a
 // AddPlant adds the lines of a plant that would have to leave the version or one of its twins, which the preview must list
 // already. next is the plant's memory with any version that the rollback names in its place, and rowOf gives what was last heard of a line.
 func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.Memory, rowOf func(fleet.Line) account.Line) {
-	plant, names := memory.Plan, append([]plan.Version{p.Version}, p.Twins...)
+	plant, names := memory.Plan, slices.Concat([]plan.Version{p.Version}, p.Versions, p.Twins)
+	names = slices.DeleteFunc(names, func(v plan.Version) bool { m, listed := plant.Models[v]; return listed && m.Name != model })
 	// The lines that would be held are listed under no version.
 	moves := map[plan.Version][]fleet.Scope{}
 	for _, line := range plant.Lines {

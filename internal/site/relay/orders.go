@@ -33,6 +33,8 @@ func (a *Agent) Decide(d plan.Decision) (recorded plan.Decision, fresh bool) {
 
 // Sign turns the decisions that wait for it into stop orders. Those that it fails to sign wait for the next call.
 func (a *Agent) Sign(sign func(plan.Decision) (plan.Order, error)) error {
+	var signed plan.Orders
+	defer func() { a.Obey(signed...) }()
 	for len(a.unsigned) > 0 {
 		o, err := sign(a.unsigned[0])
 		if err != nil {
@@ -44,7 +46,7 @@ func (a *Agent) Sign(sign func(plan.Decision) (plan.Order, error)) error {
 			a.orderChanges++
 			a.news++
 		}
-		a.Obey(o)
+		signed = append(signed, o)
 	}
 	// The first release's decisions were queued at the boot, and are orders now.
 	a.memory.Locals = nil
@@ -53,11 +55,13 @@ func (a *Agent) Sign(sign func(plan.Decision) (plan.Order, error)) error {
 
 // Obey takes verified stop orders, from whichever machine passes them on.
 func (a *Agent) Obey(orders ...plan.Order) {
+	var obeyed []plan.Decision
+	defer func() { a.record(obeyed...) }() // once, since it sorts the audit
 	for _, o := range orders {
 		if a.memory.Obey(o) {
 			a.orderChanges++
 			a.changed()
-			a.record(o.Decision)
+			obeyed = append(obeyed, o.Decision)
 		} else if !a.Knows(o.ID) {
 			a.noteSettled(plan.Orders{o})
 			a.keepForHQ(o.Local)

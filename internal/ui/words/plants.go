@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // HQ says what is wrong with HQ itself.
@@ -70,7 +71,7 @@ const WaysOut = "A line with too few nodes serving leaves by itself once a line 
 func Order(o api.Order) string {
 	switch o.Kind {
 	case plan.OperatorRollback, plan.CountsRollback:
-		return fmt.Sprintf("rolled back %s in this plant", o.Version)
+		return fmt.Sprintf("rolled back %s in this plant", cmp.Or(string(o.Version), prose.Some(o.Versions)))
 	case plan.Held, plan.DisagreementAlarm:
 		return fmt.Sprintf("held %s in shadow in %s", o.Version, cmp.Or(string(o.Line), "this plant"))
 	case plan.AllowStop:
