@@ -17,7 +17,7 @@ import (
 
 func (a *app) labBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "bench", Short: "Measure rollback, delivery, the gate, commands, HQ's leader, a node or full cores"}
-	cmd.AddCommand(a.benchRollbackCommand(), a.benchDeliveryCommand(), a.benchGateCommand(), a.benchCommandsCommand(), a.benchLeaderCommand(), a.benchNodeCommand(), a.benchCrowdCommand())
+	cmd.AddCommand(a.benchRollbackCommand(), a.benchDeliveryCommand(), a.benchGateCommand(), a.benchCommandsCommand(), a.benchLeaderCommand(), a.benchNodeCommand(), a.benchCrowdCommand(), a.benchStormCommand())
 	return cmd
 }
 

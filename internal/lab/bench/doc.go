@@ -21,5 +21,7 @@
 //
 // Crowd confines a lab's nodes and agents to a few cores, and counts late parts and context switches stage by stage.
 //
+// Storm starts a process for each rollback, and times the serving version's as Rollback does. The others were never rolled out.
+//
 // Node sends images to nodes that run two tiny models each, and reports their latency, memory and idle CPU.
 package bench
