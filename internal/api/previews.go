@@ -9,10 +9,11 @@ import (
 
 // Preview is what starting a rollout would do.
 type Preview struct {
-	Version plan.Version  `json:"version"`
-	Size    int64         `json:"size"`
-	Gate    Criteria      `json:"gate"`
-	Waves   []WavePreview `json:"waves"`
+	Version  plan.Version  `json:"version"`
+	Size     int64         `json:"size"`
+	Gate     Criteria      `json:"gate"`
+	Waves    []WavePreview `json:"waves"`
+	Variants []Variant     `json:"variants,omitempty"`
 	// Measured says that a rollout has measured some lines' label rates, on which the estimates rest.
 	Measured   bool              `json:"label_rates_measured"`
 	References ReferencesPreview `json:"references,omitzero"`

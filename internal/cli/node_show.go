@@ -54,7 +54,7 @@ func drawNode(p *page, n api.NodeDetail) {
 		runners = n.Runner + ", which its version brings; installed: " + runners
 	}
 	if n.RunnerVersion != "" {
-		runners += "; the latest load used " + n.RunnerVersion
+		runners += "; its latest load of an ONNX model used " + n.RunnerVersion
 	}
 	if n.Variant != "" {
 		p.line(plain.of("Its tags choose the variant %s of %s.", n.Variant, n.Version))

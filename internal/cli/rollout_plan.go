@@ -44,6 +44,7 @@ func drawPreview(p *page, v api.Preview) {
 	for _, note := range words.PlanNotes(v) {
 		p.line(faint.of("%s", note))
 	}
+	drawVariants(p, v.Variants)
 	drawSchedule(p, v.Waves)
 	drawGate(p, v.Gate)
 	drawLimits(p, v.Gate.Rules)

@@ -27,18 +27,19 @@ func (r rest) rolloutCalls() {
 				return api.Result{}, err
 			}
 			var warnings []string
+			var tooOld error
 			command, err := lookNow(ctx, r.server, func(t *tracker.Tracker, s *rollout.State, now time.Duration) (rollout.ApplyFleet, error) {
 				c := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Initials: in.Body.Initials, Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention}
 				c.Idle, c.Serving = t.Activity(s, now)
 				c.InUse = t.InUse(s, now)
-				warnings = t.CannotRunInitial(s, c)
+				warnings, tooOld = t.CannotRunInitial(s, c), t.TooOldForInitial(s, c)
 				return c, nil
 			})
 			if err != nil {
 				return api.Result{}, err
 			}
 			p := propose(ctx, &in.Body.Options, command)
-			p.veto = r.checkGiven(ctx, p, append(slices.Clip(command.Initials), command.Initial)...)
+			p.veto = cmp.Or(tooOld, r.checkGiven(ctx, p, append(slices.Clip(command.Initials), command.Initial)...))
 			result, err := decide(ctx, p)
 			result.Details = slices.Concat(result.Details, warnings)
 			return result, err

@@ -226,6 +226,8 @@ func (d *draft) nameSameWeights(v plan.Version) {
 			}
 		}
 	}
+	nameSameVariantWeights(d, v)
+	nameSameRunner(d, v)
 	d.nameDivergedTwins(v)
 }
 
