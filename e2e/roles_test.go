@@ -62,6 +62,7 @@ func TestEachTokenIsRefusedWhatIsNotItsOwn(t *testing.T) {
 		{"", []string{"rollout", "pause", "v2", "--reason", "lunch"}, operators},
 		{"", []string{"token", "create", "made", "--role", "viewer"}, admins},
 		{"", []string{"hq", "backup", filepath.Join(r.Dir(), "backup.tar"), "--replace"}, admins},
+		{"", []string{"hq", "raise-level", "--reason", "for good"}, admins},
 		{"", []string{"hq", "rotate-key", "--reason", "yearly"}, admins},
 		{"p01", []string{"plant", "labels", r.file("labels.csv", "part,line,defective\nA-1,l01,no\n")}, []string{"p01-labels", "p01-plant-operator"}},
 		{"p01", []string{"plant", "status"}, []string{"p01-plant-operator"}},

@@ -27,6 +27,19 @@ The first idea was to need level 1, since a replica of release 5 drops the plant
 
 One case is left. While a replica of release 5 leads, it confirms only the fleet's epoch. A plant that reaches only upgraded followers then gets no lease until the next change, or until it reaches the leader.
 
+## Which plants hold which entries
+
+With plans out of the way, each change still went to every agent as an entry for its copy of HQ's log, and was written there.
+
+| Option | Outcome |
+|---|---|
+| A plant holds only the entries that touch it | An entry applies only to the state before it, so HQ could use nothing after the first gap, and one absent plant would make a gap |
+| Over half of the plants get each entry at once | Any half that opens HQ would have it, but the cost still grows with the fleet |
+| Every plant gets entries every 20 s | A loss of HQ's disks would lose up to 20 s of acknowledged changes |
+| **Nine keepers and the touched plants at once, and the others every 20 s** | Chosen. Each copy is still a whole prefix of the log. HQ opens only once three keepers have called, besides half of all plants |
+
+Before, a change was lost if every caller had been cut off when it was made. Now it is enough that the keepers and touched plants among the callers were, and that HQ lost its disks within 20 s of it. To wait for five keepers would narrow that. But with a random 12 of 24 plants absent, HQ would then stay closed in half of all cases, and with three it does in 5%. Up to nine plants nothing changes, and up to 12 any half has three keepers.
+
 ## The old test could not pass
 
 It gave an agent the plan of one epoch and a confirmation of the next, and wanted a lease. A plant that has missed a cancel sees just that, so a lease would be unsafe. The test now has HQ in it, under the same name. The old input stays as `TestAPlantThatLacksItsNewestPlanGetsNoLease`.

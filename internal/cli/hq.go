@@ -68,3 +68,18 @@ func (a *app) hqRotateKeyCommand() *cobra.Command {
 	})
 	return cmd
 }
+
+func (a *app) hqRaiseLevelCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "raise-level --reason TEXT",
+		Short:   "End an upgrade, and give up going back",
+		Long:    "Every replica must run this release. Plants whose machines all do then get only the changed sections of their plans. HQ cannot go back afterwards.",
+		Example: `  kestrel hq raise-level --reason "release 6 has run for two weeks"`,
+		Args:    arguments(0, 0),
+	}
+	options := changeFlags(cmd, true)
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, _ []string) error {
+		return a.showChange(hq.RaiseLevel(ctx, options()))
+	})
+	return cmd
+}

@@ -36,7 +36,7 @@ func (a *app) hqCommand() *cobra.Command {
 		return hq.Run(ctx, cfg, runtime.Needs)
 	})
 	cmd.AddCommand(a.hqInitCommand(), a.hqReplicasCommand(), a.hqBackupCommand(), a.hqVerifyCommand(), a.hqRestoreCommand(), a.hqForceStartCommand(),
-		a.hqRejoinCommand(), a.hqAdminTokenCommand(), a.hqRotateKeyCommand())
+		a.hqRejoinCommand(), a.hqAdminTokenCommand(), a.hqRotateKeyCommand(), a.hqRaiseLevelCommand())
 	return cmd
 }
 

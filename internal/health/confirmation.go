@@ -9,7 +9,8 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Confirmation is HQ's answer to a report. It says that Epoch was current at some moment after the report was sent.
+// Confirmation is HQ's answer to a report. It says that the plant's plan of Epoch was its newest at some moment after the
+// report was sent. The fleet's epoch may be higher.
 type Confirmation struct {
 	// Nonce is that of the exchange which this answers.
 	Nonce uint64 `json:"nonce"`

@@ -28,8 +28,10 @@ import (
 )
 
 // enrolAgent returns an agent of p01 that HQ has on record, and so waits for.
-func (c *cluster) enrolAgent() *agent {
-	a := c.agent("p01")
+func (c *cluster) enrolAgent() *agent { return c.enrolAgentOf("p01") }
+
+func (c *cluster) enrolAgentOf(plant fleet.PlantID) *agent {
+	a := c.agent(plant)
 	must(c.submit(rpc.NewClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil), rpc.Enrolment{Application: must(a.identity.Reapply(nil))}))
 	return a
 }

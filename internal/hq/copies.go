@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -51,6 +52,8 @@ type recentEntries struct {
 	mu      sync.Mutex
 	entries []appliedEntry
 	bytes   int
+	// added counts the bytes of all that were ever added.
+	added atomic.Uint64
 }
 
 type appliedEntry struct {
@@ -63,6 +66,7 @@ func (r *recentEntries) add(before, after *committed, data []byte) {
 		r.clear() // an agent's copy may be at the same position as these, and have other entries
 		return
 	}
+	r.added.Add(uint64(len(data)))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.entries, r.bytes = append(r.entries, appliedEntry{before.position(), after.position(), data}), r.bytes+len(data)
@@ -280,14 +284,18 @@ func extend(state *committed, text []byte) (*committed, error) {
 	return state, nil
 }
 
-// serveCopy holds an agent's poll until an open HQ has entries that its copy lacks.
+// serveCopy holds an agent's poll until an open HQ has entries that its copy lacks, and that cannot wait for the poll's end.
 func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyRequest) (rpc.Copy, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.MaxPollWait)
 	defer cancel()
+	gathering, gathered := context.WithTimeout(ctx, rpc.MaxPollWait-time.Second)
+	defer gathered()
+	due, before := gathering.Done(), s.machine.recent.added.Load()
 	for {
 		now := s.machine.current.Load()
 		ahead := now.Head() != req.Has.Head || now.entries > req.Has.Entries
-		if ahead && !s.closed(now) && now.GivesCopy(from.Plant(), req.Has.Head, req.Plans) {
+		waits := ahead && due != nil && s.copyMayWait(now, from.Plant(), req.Has, s.machine.recent.added.Load()-before)
+		if ahead && !waits && !s.closed(now) && now.GivesCopy(from.Plant(), req.Has.Head, req.Plans) {
 			news, err := s.newsFor(ctx, now, req)
 			if err != nil {
 				slog.Error("an agent gets no copy of HQ's log", "agent", from.ID, "error", err)
@@ -297,6 +305,8 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 		}
 		select {
 		case <-now.replaced:
+		case <-due:
+			due = nil
 		case <-ctx.Done():
 			return rpc.Copy{}, nil
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"kestrel/internal/api"
@@ -15,7 +14,6 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/pki"
-	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -38,7 +36,7 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 		if !booting && !s.closed(now) && rollout.PlanEpoch(now.State, from.Plant()) > req.After && now.GivesPlan(from.Plant(), append(req.Strays, req.Has)) {
 			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
 				turn = time.After(wait)
-			} else if signed, err := s.signedPlan(ctx, now, from.Plant()); signed != nil || err != nil {
+			} else if signed, err := s.signedPlan(ctx, now, from.Plant(), req); signed != nil || err != nil {
 				return rpc.PlanAnswer{Plan: signed, Entries: s.entriesWithPlan(now, from.Plant(), req.Copy), Revocations: s.revocations(now, from.Plant(), req.Revocations)}, err
 			}
 		}
@@ -72,40 +70,6 @@ func (s *server) stops(state *rollout.State, plant fleet.PlantID, req rpc.PlanRe
 		}
 	}
 	return answer
-}
-
-// signedPlans caches the plants' plans of one epoch.
-type signedPlans struct {
-	prepare sync.Once
-	planOf  func(fleet.PlantID) *plan.Plan
-	byPlant sync.Map
-	// lists has their revocations.
-	lists sync.Map
-}
-
-func (c *committed) planOf(plant fleet.PlantID) *plan.Plan {
-	c.signed.prepare.Do(func() { c.signed.planOf = c.Plans() })
-	return c.signed.planOf(plant)
-}
-
-// signedPlan returns nil if HQ may give the plant no plan, or if the poll ends before its turn.
-func (s *server) signedPlan(ctx context.Context, now *committed, plant fleet.PlantID) (*plan.Signed, error) {
-	if wait := s.signingDelay(now, plant); wait > 0 {
-		clock.Sleep(ctx, wait)
-	}
-	select {
-	case s.signers <- struct{}{}:
-		defer func() { <-s.signers }()
-	case <-ctx.Done():
-		return nil, nil
-	}
-	sign, _ := now.signed.byPlant.LoadOrStore(plant, sync.OnceValues(func() (*plan.Signed, error) {
-		if p := now.planOf(plant); p != nil && !now.Drill() {
-			return s.authority.Sign(*p)
-		}
-		return nil, nil
-	}))
-	return sign.(func() (*plan.Signed, error))()
 }
 
 // pathRelayed takes a relayedExchange from a follower, and gives a health.Confirmation.
@@ -148,7 +112,7 @@ func (s *server) exchangeOnce(ctx context.Context, from pki.Name, in rpc.Exchang
 			s.addRevocations(&answer, from.Plant(), in.Revocations)
 		}
 		if in.WantTerms && answer.Epoch != 0 {
-			if p := s.machine.current.Load().planOf(from.Plant()); p != nil {
+			if p := s.machine.current.Load().Plan(from.Plant()); p != nil {
 				answer.Terms = p.Terms()
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/trust"
+	"kestrel/internal/platform/build"
 )
 
 func (r rest) machineCalls() {
@@ -47,6 +48,10 @@ func (r rest) machineCalls() {
 				err = fmt.Errorf("%w; %s", err, unreached)
 			}
 			return result, err
+		})
+	answer(r, r.operation("raise-level", "POST /v1/level/raise", administering, "Raise the fleet to this release's level"),
+		func(ctx context.Context, in *struct{ Body api.Options }) (api.Result, error) {
+			return r.commit(ctx, propose(ctx, &in.Body, rollout.RaiseLevel{Level: build.Level}))
 		})
 	answer(r, r.operation("rotate-plan-key", "POST /v1/plan-key/rotate", administering, "Sign plans with a new key"),
 		func(ctx context.Context, in *struct{ Body api.Options }) (api.Result, error) {

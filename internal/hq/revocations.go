@@ -3,7 +3,6 @@ package hq
 import (
 	"log/slog"
 	"slices"
-	"sync"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -35,7 +34,7 @@ func (l signedList) unlessAmong(held []plan.ListID) []plan.Signed {
 	return l.lists
 }
 
-// revocations returns the plant's signed list, unless its agent holds that. Each revocation raises the epoch, so one serves for all of it.
+// revocations returns the plant's signed list, unless its agent holds that.
 func (s *server) revocations(now *committed, plant fleet.PlantID, held []plan.ListID) []plan.Signed {
 	if held == nil || now.Drill() {
 		return nil
@@ -44,8 +43,12 @@ func (s *server) revocations(now *committed, plant fleet.PlantID, held []plan.Li
 }
 
 func (s *server) listOf(now *committed, plant fleet.PlantID) signedList {
-	sign, _ := now.signed.lists.LoadOrStore(plant, sync.OnceValue(func() signedList { return s.signList(now.Revocations(plant)) }))
-	return sign.(func() signedList)()
+	p := s.machine.plans.lock(now.State, plant)
+	defer p.mu.Unlock()
+	if p.revocations == nil {
+		p.revocations = new(s.signList(now.Revocations(plant)))
+	}
+	return *p.revocations
 }
 
 // addRevocations gives an answer the plant's list. One to a plant that gets no plan names more, from other histories too.

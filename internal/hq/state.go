@@ -111,8 +111,6 @@ type committed struct {
 	opened   opening
 	// entries counts those that were applied since every replica was upgraded.
 	entries uint64
-	// signed caches the plants' plans at this epoch.
-	signed *signedPlans
 	// epochBegan is when this replica applied the epoch, by its own clock.
 	epochBegan time.Duration
 	// replaced is closed once there is a newer one.
@@ -134,6 +132,8 @@ func (c *committed) position() plan.LogPosition {
 type machine struct {
 	current atomic.Pointer[committed]
 	recent  recentEntries
+	keepers keepers
+	plans   plantPlans
 	// broken ends when an entry cannot be read. Going on without it would part this replica from the others.
 	broken context.Context
 	fail   context.CancelCauseFunc
@@ -142,7 +142,7 @@ type machine struct {
 func newMachine(initial *rollout.State) *machine {
 	m := &machine{}
 	m.broken, m.fail = context.WithCancelCause(context.Background())
-	m.current.Store(&committed{State: initial, signed: &signedPlans{}, replaced: make(chan struct{})})
+	m.current.Store(&committed{State: initial, replaced: make(chan struct{})})
 	return m
 }
 
@@ -177,7 +177,7 @@ func (m *machine) Apply(data []byte) any {
 		return err
 	}
 	if next.Point() != now.Point() {
-		next.signed, next.epochBegan = &signedPlans{}, clock.Now()
+		next.epochBegan = clock.Now()
 	}
 	m.recent.add(now, &next, data)
 	m.publish(next)
@@ -257,7 +257,7 @@ func decodeSnapshot(data []byte) (*committed, error) {
 	state, err := snap.State.Open()
 	return &committed{
 		State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, backedUp: snap.BackedUp, starts: snap.Starts,
-		opened: snap.Opened, entries: snap.Entries, serials: snap.Serials, signed: &signedPlans{},
+		opened: snap.Opened, entries: snap.Entries, serials: snap.Serials,
 	}, err
 }
 

@@ -116,7 +116,11 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	n.mu.Lock()
 	question := n.rules.Poll(clock.Now(), agent)
 	n.addImpairments(clock.Now(), &question.Poll.Report)
+	base := n.rules.PlantNode().Plan
 	n.mu.Unlock()
+	if base.InSections() {
+		question.Poll.Base = base.ListID()
+	}
 	question.Poll.Addr, question.Poll.Vitals = n.Address(), n.vitals.get()
 	n.survey.Describe(&question.Poll.Report)
 	question.Poll.Report.CopiedAt = n.origin.epoch()
@@ -131,6 +135,9 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	n.journal.LeaveStartWithAgent(context.WithoutCancel(ctx), agent)
 	answer.Sender, *theirs = polls.Sender().ID, answer.Revocations
 	n.HearRevocations(answer.Revocations)
+	if answer.Plan, err = answer.Plan.Complete(base); err != nil {
+		return err
+	}
 	opened, err := n.OpenPlan(answer.Plan)
 	if err != nil {
 		return err

@@ -21,8 +21,10 @@ func (a *Authority) SignInSections(p plan.Plan) (*plan.Signed, error) {
 
 // SignPacked signs a plan that is encoded already, with the numbered key.
 func (a *Authority) SignPacked(packed plan.Signed, key int) (_ *plan.Signed, err error) {
-	packed.Signature, err = a.signature(packed.Body, key)
-	return &packed, err
+	if packed.Signature, err = a.signature(packed.Body, key); err != nil {
+		return nil, err
+	}
+	return &packed, nil
 }
 
 // OpenPlan returns the plan if this cluster's HQ signed it for the plant, with the newest key that the machine knows

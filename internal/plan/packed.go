@@ -1,11 +1,13 @@
 package plan
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	jsonv1 "github.com/go-json-experiment/json/v1"
 	"github.com/klauspost/compress/s2"
@@ -24,11 +26,13 @@ type SectionID [sha256.Size / 2]byte
 type Packed struct {
 	id   SectionID
 	body []byte
+	// read has the section once it is decoded, so that the next plan which has it need not do that again.
+	read *atomic.Value
 }
 
 func newPacked(body []byte) Packed {
 	sum := sha256.Sum256(body)
-	return Packed{SectionID(sum[:]), body}
+	return Packed{SectionID(sum[:]), body, new(atomic.Value)}
 }
 
 // Pack encodes a plan or a part of one.
@@ -87,11 +91,16 @@ func (h packedHeader) ids() (ids []SectionID) {
 
 // Pack returns the plan in sections, with no signature yet.
 func (parts Parts) Pack() Signed {
-	sections := []Packed{Pack(parts.Roster), Pack(parts.Trust), Pack(parts.Past)}
+	var named []Packed
 	for _, name := range parts.Roster.Names() {
-		sections = append(sections, Pack(parts.Named[name]))
+		named = append(named, Pack(parts.Named[name]))
 	}
-	header := packedHeader{Header: parts.Header}
+	return Assemble(parts.Header, Pack(parts.Roster), Pack(parts.Trust), Pack(parts.Past), named)
+}
+
+// Assemble is Parts.Pack for sections that are packed already. named has one for each of the roster's Names.
+func Assemble(h Header, roster, trust, past Packed, named []Packed) Signed {
+	header, sections := packedHeader{Header: h}, slices.Concat([]Packed{roster, trust, past}, named)
 	header.Format = FormatInSections
 	for _, section := range sections {
 		header.IDs = append(header.IDs, section.id[:]...)
@@ -122,35 +131,58 @@ func (s *Signed) Unpack() (*Plan, error) {
 	return parts.Join(), nil
 }
 
-func (s *Signed) byID() map[SectionID]Packed {
-	sections := make(map[SectionID]Packed, len(s.Sections))
-	for _, section := range s.Sections {
-		sections[section.id] = section
+// byID keeps the last of sections that are the same.
+func byID(sections []Packed) map[SectionID]Packed {
+	index := make(map[SectionID]Packed, len(sections))
+	for _, section := range sections {
+		index[section.id] = section
 	}
-	return sections
+	return index
 }
 
-func (s *Signed) unpackSections(header packedHeader) (Parts, error) {
-	parts, ids, atHand := Parts{Header: header.Header, Named: map[fleet.ModelName]*Section{}}, header.ids(), s.byID()
-	for i, common := range [commonSections]any{&parts.Roster, &parts.Trust, &parts.Past} {
-		if i >= len(ids) || atHand[ids[i]].body == nil {
-			return parts, ErrLacksSection
-		}
-		if err := unpack(atHand[ids[i]].body, common); err != nil {
-			return parts, err
+// decode returns the section's content, which the caller must not change. The zero Packed is a section that is missing.
+func decode[T any](p Packed) (*T, error) {
+	if p.read == nil {
+		return nil, ErrLacksSection
+	}
+	if known, ok := p.read.Load().(decoded); ok {
+		// Empty sections of different kinds have the same bytes.
+		if part, ok := known.part.(*T); ok {
+			return part, nil
 		}
 	}
-	names := parts.Roster.Names()
+	part := new(T)
+	if err := unpack(p.body, part); err != nil {
+		return nil, err
+	}
+	p.read.Store(decoded{part})
+	return part, nil
+}
+
+// decoded gives an atomic.Value the one type that it needs.
+type decoded struct{ part any }
+
+func (s *Signed) unpackSections(header packedHeader) (Parts, error) {
+	ids, atHand := header.ids(), byID(s.Sections)
+	if len(ids) < commonSections {
+		return Parts{}, ErrLacksSection
+	}
+	roster, rosterErr := decode[Roster](atHand[ids[0]])
+	trust, trustErr := decode[Trust](atHand[ids[1]])
+	past, pastErr := decode[Past](atHand[ids[2]])
+	if err := cmp.Or(rosterErr, trustErr, pastErr); err != nil {
+		return Parts{}, err
+	}
+	parts, names := Parts{header.Header, *roster, *trust, *past, map[fleet.ModelName]*Section{}}, roster.Names()
 	if len(ids) != commonSections+len(names) {
 		return parts, fmt.Errorf("read plan: it has %d sections for %d model names", len(ids)-commonSections, len(names))
 	}
 	for i, name := range names {
-		if packed, has := atHand[ids[commonSections+i]]; has {
-			parts.Named[name] = &Section{}
-			if err := unpack(packed.body, parts.Named[name]); err != nil {
-				return parts, err
-			}
+		section, err := decode[Section](atHand[ids[commonSections+i]])
+		if err != nil && !errors.Is(err, ErrLacksSection) {
+			return parts, err
 		}
+		parts.Named[name] = section
 	}
 	return parts, nil
 }
@@ -159,7 +191,7 @@ func (s *Signed) unpackSections(header packedHeader) (Parts, error) {
 func (s *Signed) ForLine(id fleet.LineID) *Signed {
 	var header packedHeader
 	var roster Roster
-	atHand := s.byID()
+	atHand := byID(s.Sections)
 	if len(s.Sections) == 0 || unpack(s.Body, &header) != nil || unpack(atHand[header.ids()[0]].body, &roster) != nil {
 		return s
 	}

@@ -168,6 +168,9 @@ func (parts Parts) Join() *Plan {
 	used := map[fleet.ModelName]int{}
 	for i, line := range roster.Lines {
 		p.Lines[i].Line = line
+		if len(line.Models) > 0 {
+			p.Lines[i].Tracks = make([]Track, 0, len(line.Models))
+		}
 		for _, name := range line.Names() {
 			if s := parts.Named[name]; s != nil && used[name] < len(s.Tracks) {
 				p.Lines[i].SetTrack(s.Tracks[used[name]])

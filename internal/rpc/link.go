@@ -30,6 +30,9 @@ type PlanRequest struct {
 	Has plan.Point `json:"holds,omitzero"`
 	// Strays has the places of the nodes' plans that the agent's does not cover. The same holds for them.
 	Strays []plan.Point `json:"strays,omitempty"`
+	// InSections says that every machine of the plant reads a plan in sections, and Sections names those that the agent has.
+	InSections bool           `json:"in_sections,omitempty"`
+	Sections   plan.Inventory `json:"sections,omitempty"`
 	// Copy is where the agent's copy of HQ's log ends.
 	Copy plan.LogPosition `json:"copy,omitzero"`
 	// Versions lists those that the plant may run. An agent that lists none is given only plans.
@@ -46,6 +49,7 @@ type PlanRequest struct {
 
 // PlanAnswer is empty if nothing came within MaxPollWait.
 type PlanAnswer struct {
+	// Plan lacks the sections that the request names.
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Revocations has the plant's signed list, if the agent lacks it.
 	Revocations []plan.Signed `json:"revocations,omitempty"`

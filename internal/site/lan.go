@@ -51,6 +51,7 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll, takes
 		if due <= now {
 			// Under the same lock, since a plan or order that came a moment later could end the trial and so its hold.
 			trials = s.trialsLocked(now, p.Report.ID.Line())
+			answer.Plan = s.rules.NewsFor(p.Base, answer.Plan)
 		}
 		return due
 	})

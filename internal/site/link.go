@@ -41,7 +41,7 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 		// Once one replica has given the plan, the others need neither sign nor send it.
 		stop := context.AfterFunc(noNewPlan, cancel)
 		request := rpc.PlanRequest{After: asking.After, Has: asking.Has, Strays: asking.Strays, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
-		request.Revocations = s.Identity.ListIDs()
+		request.Revocations, request.InSections, request.Sections = s.Identity.ListIDs(), asking.InSections, asking.Base.Inventory()
 		if !slices.Equal(asking.Orders.IDs(), request.Orders) {
 			request.Obeyed = asking.Orders
 		}
@@ -69,7 +69,10 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 		}
 		if err == nil {
 			accept := func(now time.Duration, p *plan.Plan, signed *plan.Signed) { s.rules.Answered(now, asking, p, signed) }
-			if err = s.open(answer.Plan, accept); err != nil {
+			if answer.Plan, err = answer.Plan.Complete(asking.Base); err == nil {
+				err = s.open(answer.Plan, accept)
+			}
+			if err != nil {
 				slog.Error("refused a plan", "replica", replica, "error", err)
 			}
 		}

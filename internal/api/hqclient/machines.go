@@ -39,6 +39,11 @@ func (c *Client) RotatePlanKey(ctx context.Context, o api.Options) (api.Result, 
 	return c.change(ctx, http.MethodPost, "/v1/plan-key/rotate", o)
 }
 
+// RaiseLevel takes the fleet to the level of HQ's release. It needs a reason.
+func (c *Client) RaiseLevel(ctx context.Context, o api.Options) (api.Result, error) {
+	return c.change(ctx, http.MethodPost, "/v1/level/raise", o)
+}
+
 // RevokeKey ends one of the keys that hold a name. It needs a reason.
 func (c *Client) RevokeKey(ctx context.Context, name string, key plan.KeyID, o api.Options) (api.Result, error) {
 	return c.change(ctx, http.MethodPost, "/v1/machines/revoke", api.RevokeRequest{Options: o, Names: []string{name}, Key: key})

@@ -50,7 +50,7 @@ type Roll struct {
 	heard uint64
 	// shown has the copies that a closed HQ has read and not taken.
 	shown map[plan.Head]*rollout.State
-	// quorum says whether half of the plants have called, and quorumAt since when.
+	// quorum says whether half of the plants have called, with enough keepers among them, and quorumAt since when.
 	quorum   bool
 	quorumAt time.Duration
 	// progress has how far each agent has come with sending its copy.
@@ -166,7 +166,8 @@ func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.Plant
 	if s.Forced() || s.Drill() {
 		return open, ""
 	}
-	if quorum := 2*len(open.Absent) <= len(plants); quorum != r.quorum {
+	half, keepers := 2*len(open.Absent) <= len(plants), awaitedKeepers(plants, called)
+	if quorum := half && len(keepers) == 0; quorum != r.quorum {
 		r.quorum, r.quorumAt = quorum, now
 	}
 	const force = "an admin can run 'kestrel hq force-start', which may lose acknowledged changes"
@@ -180,6 +181,9 @@ func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.Plant
 		return open, fmt.Sprintf("HQ has started, and is reading the copy of its log that %s has: %s.", sender.Plant, r.progress[sender])
 	case s.Blank():
 		return open, "HQ is empty, and waits for a plant to show its copy of the log. If none can, restore a backup; or " + force + "."
+	case !r.quorum && half:
+		return open, fmt.Sprintf("HQ has started, and takes no change until it has caught up with %d of the %d plants that get each of its changes first. It waits for some of %s. If they cannot call, %s.",
+			keepersToOpen, mostKeepers, prose.List(keepers, mostKeepers), force)
 	case !r.quorum:
 		return open, fmt.Sprintf("HQ has started, and takes no change until it has caught up with half of its %s. It waits for %s. If they cannot call, %s.",
 			prose.Count(len(plants), "plant"), prose.Some(open.Absent), force)
@@ -222,7 +226,7 @@ func (r *Roll) IsNewcomer(plant fleet.PlantID) bool {
 	return r.newcomers[plant] != 0 && !r.called[plant]
 }
 
-// AwaitsWitness returns nil once a new plant may get its first certificate: half of the plants at work have its enrolment in
+// AwaitsWitness returns nil once a new plant may get its first certificate: half of the keepers have its enrolment in
 // their copies, so that those who let HQ open are likely to bring it back. Until then it returns those that lack it.
 func (r *Roll) AwaitsWitness(s *rollout.State, plant fleet.PlantID) (lacking []fleet.PlantID) {
 	if len(s.NodesAtWork(plant)) > 0 {
@@ -236,7 +240,7 @@ func (r *Roll) AwaitsWitness(s *rollout.State, plant fleet.PlantID) (lacking []f
 		witnessed[a.Plant] = witnessed[a.Plant] || c.copy.Seq >= r.newcomers[plant] && s.Continues(c.copy.Head)
 	}
 	if head := s.Head(); head != r.atWorkIn {
-		r.atWork, r.atWorkIn = slices.DeleteFunc(s.Enrolled(), func(id fleet.PlantID) bool { return len(s.NodesAtWork(id)) == 0 }), head
+		r.atWork, r.atWorkIn = slices.DeleteFunc(Keepers(s.Enrolled()), func(id fleet.PlantID) bool { return len(s.NodesAtWork(id)) == 0 }), head
 	}
 	if lacking = slices.DeleteFunc(slices.Clone(r.atWork), func(id fleet.PlantID) bool { return witnessed[id] }); 2*len(lacking) <= len(r.atWork) {
 		return nil

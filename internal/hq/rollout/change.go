@@ -95,6 +95,7 @@ func (s *State) Apply(c *Change) (*State, error) {
 	for _, p := range c.Patches {
 		next.assign(p)
 	}
+	next.index.revisions = s.index.revisions.after(s, &next, c.Patches)
 	if c.Entry == nil {
 		return &next, nil
 	}

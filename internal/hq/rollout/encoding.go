@@ -49,6 +49,7 @@ func (e Stored[T]) Open() (*T, error) {
 		}
 		s.index.noteTargets(s.Targets)
 		s.index.setHolds(s.Holds)
+		s.index.revisions = newRevisions()
 	}
 	return e.Body, nil
 }

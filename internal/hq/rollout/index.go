@@ -15,7 +15,8 @@ type index struct {
 	// running has the rollouts that have a line in each plant, by version.
 	running map[fleet.PlantID][]running
 	// unlifted has the holds of each scope that have not ended.
-	unlifted map[fleet.Scope][]plan.HoldRecord
+	unlifted  map[fleet.Scope][]plan.HoldRecord
+	revisions revisions
 	// historyUsed is how much of the array behind History is in use, by any of the states that share it.
 	historyUsed *atomic.Int64
 }

@@ -1,5 +1,23 @@
 package rollout
 
+import "kestrel/internal/api"
+
+// RaiseLevel ends an upgrade of HQ: it takes the fleet to the level, although no setting needs that yet. It needs a reason.
+type RaiseLevel struct{ Level int }
+
+func (c RaiseLevel) decide(d *draft) error {
+	if err := d.needReason(); err != nil {
+		return err
+	}
+	if c.Level <= d.Level {
+		d.say(api.ActionRaiseLevel, "", "the fleet is at level %d already", d.Level)
+		return nil
+	}
+	d.needLevel(c.Level, "this command")
+	d.say(api.ActionRaiseLevel, "", "raised the fleet to level %d", c.Level)
+	return nil
+}
+
 // needLevel is for a command that stores something which a replica below that build.Level would drop or misread.
 // It raises the fleet's level. HQ commits such a change only once every replica has said that it is at the level, and
 // otherwise refuses it. A way out of service must therefore never call this.

@@ -11,17 +11,11 @@ import (
 )
 
 // Plan returns a plant's plan. It is the same for every state that gives it the same epoch. It is nil for a plant that the fleet never had.
-func (s *State) Plan(id fleet.PlantID) *plan.Plan { return s.Plans()(id) }
-
-// Plans returns Plan for a caller that needs many. It may be called side by side.
-func (s *State) Plans() func(fleet.PlantID) *plan.Plan {
-	tokens := s.TokensByPlant()
-	return func(id fleet.PlantID) *plan.Plan {
-		if plant := s.Planned(id); plant != nil {
-			return s.planWith(plant, tokens[id], tokens[""])
-		}
-		return nil
+func (s *State) Plan(id fleet.PlantID) *plan.Plan {
+	if plant := s.Planned(id); plant != nil {
+		return s.planWith(plant, s.TokensOf(id), s.TokensOf(""))
 	}
+	return nil
 }
 
 // planWith makes the plan. Whatever it reads of the state, reach must know which plants a change of that touches.
@@ -56,7 +50,7 @@ func (s *State) planWith(plant *fleet.Plant, tokens, atHQ trust.PlantTokens) *pl
 		}
 	}
 	slices.SortFunc(p.Rollouts, plan.Rollout.Compare)
-	if len(plant.Lines) == 0 {
+	if len(plant.Lines) == 0 && s.Fleet.Plant(id) == nil {
 		s.addLastModels(p)
 	}
 	s.addFormer(p)

@@ -22,16 +22,17 @@ type reach struct {
 	held map[fleet.ModelName][]fleet.Scope
 }
 
+func newReach(before, after *State) *reach {
+	return &reach{before: before, after: after, plants: map[fleet.PlantID]bool{}, names: map[fleet.ModelName]bool{}, held: map[fleet.ModelName][]fleet.Scope{}}
+}
+
 // touchedBy returns the plants whose plans the draft alters, or nil for all.
 func touchedBy(d *draft) *Touched {
 	// The two states' plans must not differ merely in their place in history.
 	after := d.State
 	after.Epoch = d.before.Epoch
-	r := reach{
-		before: d.before, after: &after,
-		plants: map[fleet.PlantID]bool{}, names: map[fleet.ModelName]bool{}, held: map[fleet.ModelName][]fleet.Scope{},
-		everywhere: d.Runs.Current != d.Runs.OfEpoch || d.before.Epoch == 0, // each plan names its run
-	}
+	r := newReach(d.before, &after)
+	r.everywhere = d.Runs.Current != d.Runs.OfEpoch || d.before.Epoch == 0 // each plan names its run
 	for _, p := range d.patches {
 		r.addPatch(p)
 	}
@@ -142,7 +143,9 @@ func (r *reach) addReleases(p *Patch) {
 	holds := slices.Clip(take(&p.Unheld))
 	for _, h := range take(&p.Holds) {
 		holds = append(holds, h.Hold)
-		r.names[h.Files.Model] = r.names[h.Files.Model] || h.Files != plan.Files{}
+		if h.Files != (plan.Files{}) {
+			r.names[h.Files.Model] = true
+		}
 	}
 	for _, h := range holds {
 		name := r.after.NameOf(h.Version)
@@ -160,7 +163,6 @@ func addVersions[T any](r *reach, changed map[plan.Version]T) {
 
 // addNames touches the plants whose plans differ under one of the names.
 func (r *reach) addNames() {
-	maps.DeleteFunc(r.names, func(_ fleet.ModelName, changed bool) bool { return !changed })
 	for plant := range r.concerned() {
 		if !r.plants[plant] && (r.isHeld(plant) || r.differs(plant)) {
 			r.plants[plant] = true
@@ -219,12 +221,6 @@ func (r *reach) isHeld(plant fleet.PlantID) bool {
 
 // differs compares the plant's plans before and after, as if its lines listed no other names. Its roster has not changed.
 func (r *reach) differs(id fleet.PlantID) bool {
-	whole := cmp.Or(r.after.Planned(id), &fleet.Plant{ID: id})
-	plant := &fleet.Plant{ID: id}
-	for _, line := range whole.Lines {
-		if line.Models = without(line.Names(), func(name fleet.ModelName) bool { return !r.names[name] }); len(line.Models) > 0 {
-			plant.Lines = append(plant.Lines, line)
-		}
-	}
+	plant := only(cmp.Or(r.after.Planned(id), &fleet.Plant{ID: id}), func(name fleet.ModelName) bool { return r.names[name] })
 	return !reflect.DeepEqual(r.before.planWith(plant, nil, nil), r.after.planWith(plant, nil, nil))
 }

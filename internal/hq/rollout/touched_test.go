@@ -27,6 +27,7 @@ func checkPlanEpochs(t fataler, before, after *State) {
 		if next.Epoch != after.Epoch && string(was) != string(is) {
 			t.Fatal(fmt.Sprintf("at the fleet's epoch %d, the plan of %s changes from\n%s\nto\n%s", after.Epoch, id, was, is))
 		}
+		checkPacking(t, before, after, id)
 	}
 }
 

@@ -124,6 +124,16 @@ func benchmarkNames(b *testing.B, plants int) {
 			size = len(s2.EncodeSnappyBetter(nil, text))
 		}
 	}
+	last, changed := rollout.Pack(s, "p00", nil), enact(s, start(benchVersion(1, 2)))
+	packPlan := func(last *rollout.Packing, has plan.Inventory) func() {
+		return func() {
+			news := rollout.Pack(changed, "p00", last).Plan.Without(has)
+			size = len(news.Body)
+			for _, section := range news.Sections {
+				size += len(section.Bytes())
+			}
+		}
+	}
 	for _, c := range []struct {
 		name string
 		run  func()
@@ -133,6 +143,8 @@ func benchmarkNames(b *testing.B, plants int) {
 		{"start", func() { enact(s, start(benchVersion(1, 2))) }},
 		{"rollback", func() { enact(s, rollout.Rollback{Version: benchVersion(0, 2)}) }},
 		{"plan", encodePlan(s)},
+		{"plan-in-sections", packPlan(nil, nil)},
+		{"plan-changed-sections", packPlan(last, last.Plan.Inventory())},
 		{"plan-after-50-releases", encodePlan(aged(s, 50))},
 		{"snapshot", func() {
 			text, _ := s.Encode()

@@ -14,13 +14,14 @@ import (
 // PlantTokens lists all tokens that one plant has had.
 type PlantTokens []*api.Token
 
-// TokensByPlant returns those of each plant.
-func (s *Records) TokensByPlant() map[fleet.PlantID]PlantTokens {
-	all := map[fleet.PlantID]PlantTokens{}
+// TokensOf returns those of a plant, or HQ's own for "".
+func (s *Records) TokensOf(plant fleet.PlantID) (own PlantTokens) {
 	for _, t := range s.Tokens {
-		all[t.Plant] = append(all[t.Plant], &t)
+		if t.Plant == plant {
+			own = append(own, new(t))
+		}
 	}
-	return all
+	return own
 }
 
 // AddTo tells a plant whom to trust. began is when the plan's epoch did.

@@ -14,7 +14,7 @@ import (
 func (s *Records) Revocations(plant fleet.PlantID, shown []plan.Join) plan.Revocations {
 	all := plan.Revocations{
 		Plant: plant, Tokens: map[plan.Digest]bool{}, Keys: plan.SetOf(s.RevokedIn(plant)...), Barred: s.barredIn(plant),
-		AtHQ: plan.Ended{Tokens: s.TokensByPlant()[""].ended(len(s.Tokens)), SignedOut: s.SignedOut},
+		AtHQ: plan.Ended{Tokens: s.TokensOf("").ended(len(s.Tokens)), SignedOut: s.SignedOut},
 	}
 	var own, lost []api.Token
 	for _, t := range s.Tokens {

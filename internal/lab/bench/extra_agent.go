@@ -84,7 +84,9 @@ func (a *extraAgent) pollPlans(ctx context.Context, replica string, mayPoll sync
 		mayPoll.Lock()
 		_, noNewPlan := a.epoch.Get()
 		mayPoll.Unlock()
-		if p, _ := a.newest(); p != nil {
+		p, base := a.newest()
+		request.InSections, request.Sections = true, base.Inventory()
+		if p != nil {
 			request.After, request.Has = p.Epoch, p.Point()
 			request.Versions = p.Versions()[len(p.Withdrawn):]
 			request.Versions = slices.DeleteFunc(request.Versions, func(v plan.Version) bool {
@@ -100,17 +102,21 @@ func (a *extraAgent) pollPlans(ctx context.Context, replica string, mayPoll sync
 		}
 		withdrawn = append(withdrawn, answer.Withdrawn...)
 		a.plant.note(a.plant.stopped, answer.Withdrawn...)
-		if answer.Plan != nil && a.take(answer.Plan) != nil {
+		if answer.Plan != nil && a.take(answer.Plan, base) != nil {
 			clock.Sleep(ctx, retryPause) // a plant that gets no plan shows as behind, which ends the benchmark
 		}
 	}
 }
 
-func (a *extraAgent) take(signed *plan.Signed) error {
+func (a *extraAgent) take(signed, base *plan.Signed) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.signed != nil && slices.Equal(signed.Body, a.signed.Body) {
 		return nil
+	}
+	signed, err := signed.Complete(base)
+	if err != nil {
+		return err
 	}
 	p, err := a.identity.OpenPlan(signed, a.identity.Name.Plant())
 	if err != nil || a.plan != nil && p.Epoch <= a.plan.Epoch {

@@ -26,12 +26,11 @@ func (w *world) sendPlans() {
 		return
 	}
 	w.epoch = w.hq.Epoch
-	planOf := w.hq.Plans()
 	for _, p := range w.plants {
 		if len(p.lines) == 0 {
 			continue
 		}
-		m := &fence.Memory{Plan: planOf(p.id)}
+		m := &fence.Memory{Plan: w.hq.Plan(p.id)}
 		releases := gate.Releases(m, "", nil)
 		p.release = nil
 		if i := slices.IndexFunc(releases, func(r *gate.Release) bool { return r.Since == w.release.Since }); i >= 0 {

@@ -8,6 +8,10 @@ var planEpochMutants = []mutant{
 	{"a fleet file touches the plants that it changes", "hq/rollout/touched.go", "		r.addFleet()\n", "		return\n"},
 	{"a token touches its plant", "hq/rollout/touched.go", "		add(token.Plant)\n", "		_ = token\n"},
 	{"a plant keeps its epoch through other plants' changes", "hq/rollout/plan_epochs.go", "overlay(e.Later, later)", "later"},
+	{"a changed name's section is made anew", "hq/rollout/packing.go", "revisions.names[name] > last.latest", "false"},
+	{"a withdrawal changes its name's section", "hq/rollout/revisions.go", "addVersions(r, take(&p.Withdrawn))", "p.Withdrawn = nil"},
+	{"a change of the plant makes every section anew", "hq/rollout/packing.go", " && last.revision.whole == next.revision.whole", ""},
+	{"the header keeps what it says of unchanged names", "hq/rollout/packing.go", "maps.Clone(last.inCommon)", "maps.Clone(map[fleet.ModelName]bool{})"},
 }
 
 // TestANodeGetsALeaseWhileTheEpochOutrunsItsPlantsLink catches these.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -52,6 +53,17 @@ func (h *hq) checkConfirmed(a *agent, c health.Confirmation) {
 	h.checked[signed] = s
 	if content(h.opened[signed]) != content(s.Plan(a.plant.id)) {
 		h.w.fail("HQ confirms the plan of epoch %d to %s, which a change up to epoch %d has altered", c.Epoch, a.name, s.Epoch)
+	}
+}
+
+// checkPacked requires that a replica which makes a plan from the last one that it gave has the same bytes as any other.
+func (h *hq) checkPacked(s *rollout.State, p *plant, want *plan.Plan) {
+	if h.w.seen["HQ put back"] > 0 {
+		p.packing = nil // a replica reads such a state anew, and so keeps nothing
+	}
+	p.packing = rollout.Pack(s, p.id, p.packing)
+	if !bytes.Equal(p.packing.Plan.Body, want.Split().Pack().Body) {
+		h.w.fail("the sections of epoch %d for %s depend on the plan that a replica gave before", want.Epoch, p.id)
 	}
 }
 

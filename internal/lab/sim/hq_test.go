@@ -188,6 +188,7 @@ func (h *hq) give(a *agent, s *rollout.State) {
 	if earlier := h.opened[h.signed[key]]; earlier.Point() != p.Point() { // a lost history may have had the epoch
 		h.signed[key] = &plan.Signed{}
 		h.opened[h.signed[key]] = p
+		h.checkPacked(s, a.plant, p)
 	} else if content(earlier) != content(p) {
 		h.w.fail("two replicas give %s different plans of epoch %d", a.plant.id, epoch)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
 
@@ -54,6 +55,8 @@ type plant struct {
 	// delay is what the link adds each way, and noPlans says that it loses every plan.
 	delay   time.Duration
 	noPlans bool
+	// packing is the last plan that HQ has made for it in sections.
+	packing *rollout.Packing
 	// sheltered keeps faults away from the plant's LAN and machines until then.
 	sheltered time.Duration
 	// fuse cuts the power and the link at the moment when a node next receives a plan.

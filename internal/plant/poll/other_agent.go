@@ -11,6 +11,8 @@ type OtherAgent struct {
 	// Seq rises whenever anything else changes but a download's progress.
 	Seq   uint64     `json:"seq"`
 	Epoch plan.Epoch `json:"epoch"`
+	// Level is the agent's build.Level.
+	Level int `json:"level,omitempty"`
 	// Plan is shown to an agent that is behind.
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Orders has the agent's stop orders, and SavedOrders names those on its disk.

@@ -81,6 +81,8 @@ type Poll struct {
 	Addr string `json:"addr"`
 	// Seen repeats the View of this agent's last answer, so that the agent answers at once when it has changed.
 	Seen View `json:"seen,omitzero"`
+	// Base names a plan in sections that the node has. The answer's plan may lack the sections of that one.
+	Base plan.ListID `json:"base,omitempty"`
 	// Plan is the node's own plan, shown to an agent that is behind.
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Proof is shown to an agent that has asked for it.

@@ -8,7 +8,7 @@ package build
 //     HQ's log and backups have format 2.
 //   - 1: release 6. It knows levels. HQ's log and backups have format 3, which level 0 refuses.
 //     A line's cameras may have views and ids_come_round.
-//     A node may have tags of its own.
+//     A node may have tags of its own. A plan may be in sections.
 //     An agent passes on its nodes' levels, and the cause waiting_for_lift.
 //     HQ's log has how far a silent agent's totals had come.
 //     A version may have variants, and bring a runner that an admin has allowed.

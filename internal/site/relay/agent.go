@@ -88,6 +88,8 @@ type Agent struct {
 	forStrays plan.Orders
 	// strayPlans has the plans that those nodes have shown as proof, by the place of their own.
 	strayPlans map[plan.Point]*plan.Signed
+	// recent has the last few plans in sections, oldest first.
+	recent []recentPlan
 	// orderChanges counts the changes to the orders.
 	orderChanges uint64
 	addresses    addressBook
@@ -117,6 +119,7 @@ func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Age
 		}
 	}
 	a.countCopies()
+	a.noteSections()
 	a.signEarlierDecisions()
 	return a
 }
@@ -137,6 +140,7 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	a.noteSettled(standing.Without(a.memory.Orders.IDs()))
 	a.noteCancelled(last, p)
 	a.countCopies()
+	a.noteSections()
 	a.taken = now
 	known := slices.DeleteFunc(slices.Clone(a.memory.Known), func(v plan.Version) bool { _, again := p.Models[v]; return again })
 	known = append(known, sortedKeys(p.Models)...)

@@ -19,6 +19,9 @@ type Asking struct {
 	// Has is the plan in force, and Strays those of nodes that it does not cover. HQ must know them before it gives another.
 	Has    plan.Point
 	Strays []plan.Point
+	// InSections says that the plant can take a plan in sections, and Base is the one from which the agent would complete it.
+	InSections bool
+	Base       *plan.Signed
 	// Versions lists the plan's versions that HQ is not known to have withdrawn.
 	Versions []plan.Version
 	// Orders has the suspensions that stand, as they arrived.
@@ -32,6 +35,7 @@ func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
 	if p := a.memory.Plan; p != nil {
 		asking.Versions = slices.DeleteFunc(sortedKeys(p.Models), func(v plan.Version) bool { return slices.Contains(a.memory.Withdrawn, v) })
 	}
+	a.addForm(&asking)
 	return asking, !a.booting(now)
 }
 
@@ -52,7 +56,7 @@ func (a *Agent) booting(now time.Duration) bool {
 // Answered hands over the verified plan that HQ gave for a poll. If another machine has shown the agent a plan
 // meanwhile, HQ may not know that one, so its answer does not count.
 func (a *Agent) Answered(now time.Duration, asked Asking, p *plan.Plan, signed *plan.Signed) {
-	if a.memory.Plan.Point() == asked.Has {
+	if a.memory.Plan.Point() == asked.Has && !a.takeInOnePiece(p, signed) {
 		a.Offer(now, p, signed)
 	}
 }
@@ -106,7 +110,7 @@ func (a *Agent) recallFor(s poll.Statement) {
 // recallForStrays is recallFor for each stray node.
 func (a *Agent) recallForStrays() {
 	for _, id := range sortedKeys(a.nodes) {
-		if said := a.nodes[id].said; a.stray(said) {
+		if said := a.nodes[id].said; a.stray(said) || a.cannotRead(said) {
 			a.recallFor(said)
 		}
 	}

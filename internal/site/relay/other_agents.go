@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/build"
 )
 
 const (
@@ -32,7 +33,7 @@ func (a *Agent) Tell(now time.Duration, to int) poll.OtherAgent {
 	memory := &a.memory
 	_, connected := a.Link(now)
 	said := poll.OtherAgent{
-		Boot: a.boot, Seq: a.told.Seq, Epoch: memory.Epoch(),
+		Boot: a.boot, Seq: a.told.Seq, Epoch: memory.Epoch(), Level: build.Level,
 		Orders: memory.Orders, SavedOrders: a.saved.Memory.Orders.IDs(), AuditSum: memory.auditSum, SavedAuditSum: a.saved.Memory.auditSum,
 		OnDisk: a.stock.onDisk, Fetch: a.stock.fetch, Connected: connected, Pulling: a.stock.pulling,
 	}
@@ -41,7 +42,7 @@ func (a *Agent) Tell(now time.Duration, to int) poll.OtherAgent {
 	}
 	a.told = said
 	if p := a.otherAgents[to]; p != nil && p.said.Boot != 0 {
-		if p.said.Epoch < said.Epoch {
+		if p.said.Epoch < said.Epoch && (p.said.Level > 0 || !memory.Signed.InSections()) {
 			said.Plan = memory.Signed
 		}
 		if p.said.AuditSum != said.AuditSum {

@@ -83,7 +83,7 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) WaitingPoll {
 		a.rankCopies()
 	}
 	a.nodes[p.Report.ID].boots = boots
-	if a.stray(p.Statement) {
+	if a.stray(p.Statement) || a.cannotRead(p.Statement) {
 		a.recallFor(p.Statement)
 	}
 	a.noteLaggard(now, p.Report)
@@ -122,7 +122,7 @@ func (a *Agent) Answer(now time.Duration, h WaitingPoll) (answer poll.Answer, du
 	stray := a.stray(p.Statement)
 	if stray {
 		answer.View.Epoch = p.Epoch // or it would wait for a plan that it cannot take
-	} else if memory.Epoch() > p.Epoch {
+	} else if memory.Epoch() > p.Epoch && !a.cannotRead(p.Statement) {
 		answer.Plan = memory.Signed
 	}
 	confirmed := a.link.answered > h.exchanges && !stray
@@ -175,7 +175,7 @@ func (a *Agent) addProtocols(now time.Duration, h WaitingPoll, answer *poll.Answ
 	answer.View.Orders, answer.View.Addresses = a.boot+a.orderChanges, a.boot+a.addresses.changes
 	answer.View.Rival = a.nodes[p.Report.ID].boots.Newest()
 	answer.Orders, answer.WantProof = a.memory.Orders.Without(p.Orders), a.wantsProof(p.Statement)
-	if a.stray(p.Statement) {
+	if a.stray(p.Statement) || a.cannotRead(p.Statement) {
 		answer.Orders = append(answer.Orders, a.forStrays.Without(p.Orders)...)
 	}
 	answer.Noted, answer.StampedBefore = a.noted(p.Statement), a.memory.Stamps[p.Report.ID].before(p.Report.Boot)

@@ -1,0 +1,58 @@
+package hq
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/catchup"
+	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
+)
+
+func TestAChangeIsSentAtOnceOnlyToTheKeepersAndThePlantsThatItTouches(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	text := "plants:\n"
+	var plants []fleet.PlantID
+	for p := 1; p <= 11; p++ {
+		plants = append(plants, fleet.PlantID(fmt.Sprintf("p%02d", p)))
+		text += fmt.Sprintf("  - {id: %s, lines: [{id: l01, nodes: 2}]}\n", plants[p-1])
+	}
+	must(c.admin.ApplyFleet(ctx, api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text}, Initial: "v1"}))
+	agents := map[fleet.PlantID]*agent{}
+	for _, id := range plants {
+		agents[id] = c.enrolAgentOf(id)
+	}
+	keepers := catchup.Keepers(plants)
+	others := slices.DeleteFunc(plants, func(id fleet.PlantID) bool { return slices.Contains(keepers, id) })
+	keeper, touched, untouched := agents[keepers[0]], agents[others[0]], agents[others[1]]
+	for _, a := range []*agent{keeper, touched, untouched} {
+		a.catchUp(1)
+		a.fetchCopy()
+	}
+	rollout := fmt.Sprintf("{version: v2, waves: [{on: [%s]}]}", touched.plant)
+	must(c.admin.Start(ctx, api.File{Name: "rollout.yaml", Text: rollout}, api.Options{}))
+
+	leader, _, _ := c.leader()
+	newsWithin := func(a *agent, limit time.Duration) bool {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		news, _ := rpc.Call[rpc.Copy](ctx, a.http, c.addrs[leader-1], rpc.PathCopy, rpc.CopyRequest{Has: a.copy.At, Plans: []plan.Point{a.plan.Point()}})
+		return news.At.Seq > a.copy.At.Seq
+	}
+	if soon := rpc.MaxPollWait * 3 / 4; !newsWithin(keeper, soon) || !newsWithin(touched, soon) {
+		t.Error("a keeper, or the plant of the rollout, waits for the change")
+	}
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if before := untouched.plan; untouched.poll(brief, leader) == nil || untouched.plan != before || newsWithin(untouched, time.Second) {
+		t.Error("another plant is sent a plan, or the change")
+	}
+	if !newsWithin(untouched, 2*rpc.MaxPollWait) {
+		t.Error("that plant's poll ends without the change")
+	}
+}
