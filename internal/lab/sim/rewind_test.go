@@ -34,6 +34,8 @@ func (w *world) putHQBack() {
 	w.runFor(time.Second)
 	w.requests = nil // each has had its decision, of which HQ is about to lose the record
 	h.goBackTo(pick(w, h.states))
+	// A plant that no lost change has touched follows an HQ that opens without them.
+	followers := slices.DeleteFunc(slices.Clone(w.plants), func(p *plant) bool { return !h.state().Knows(p.id, lost.Plan(p.id).Point()) })
 	forced := w.chance(0.5)
 	if forced {
 		w.workAfterRewind(lost)
@@ -62,6 +64,12 @@ func (w *world) putHQBack() {
 	for _, p := range w.plants {
 		if h.state().Plan(p.id) == nil {
 			w.fail("HQ has not learned of %s again", p.id)
+		}
+	}
+	// It diverges in turn if an admin then chooses the other history.
+	for _, p := range followers {
+		if forced && h.state().HasDiverged(p.id) {
+			h.command(rollout.Rejoin{Divergence: h.tracker.Divergence(h.state(), p.id)})
 		}
 	}
 }
