@@ -43,6 +43,10 @@ type signs struct {
 	lost, joint, goodLost, lostRuns float64
 	// The gained parts that are labelled defective, and all that are labelled.
 	gained, labelledGained float64
+	// A second look has confirmed so many of the lost and the gained defects, and overturned so many lost ones.
+	confirmed, confirmedGained, overturned float64
+	// offset is the gained defects at the lost ones' rate of labelling.
+	offset float64
 }
 
 func (s *signs) add(other *signs, times float64) {
@@ -57,6 +61,10 @@ func (s *signs) add(other *signs, times float64) {
 	s.lostRuns += times * other.lostRuns
 	s.gained += times * other.gained
 	s.labelledGained += times * other.labelledGained
+	s.confirmed += times * other.confirmed
+	s.confirmedGained += times * other.confirmedGained
+	s.overturned += times * other.overturned
+	s.offset += times * other.offset
 }
 
 func (s signs) less(other *signs) signs {
@@ -83,7 +91,6 @@ func (s signs) beyond(cleared *signs) signs {
 
 // lab is what a release's parts show of a plant's labelling.
 type lab struct {
-	secondLooks bool
 	// markedRate is how often it labels a marked pass, for each time that it labels a rejected disagreement.
 	markedRate float64
 	// lean bounds that of its inspectors while the new version served. It is over mostLean only if their labels showed one.
@@ -95,8 +102,6 @@ func labOf(served, held *health.Counts) lab {
 	rate := func(a, b *health.Cell) float64 {
 		return float64(a.Labelled+b.Labelled+1) / float64(a.Judged+b.Judged+1)
 	}
-	all := health.Tally{Counts: *served}
-	all.Counts.Add(held)
 	// The gained parts that were rejects bound the wrong labels on rejects from above, and audits those on passes from below.
 	s := sumOf(&health.Tally{Counts: *served})
 	rejects, audits := s.cells[gained], s.cells[neither]
@@ -110,9 +115,8 @@ func labOf(served, held *health.Counts) lab {
 	marked := served.OnlyIncumbent
 	marked.Judged = max(min(marked.Judged, marked.Labelled), marked.Judged-served.OverCap)
 	return lab{
-		lean:        max(0, min(most, onRejects-leastWrong(audits.defective, audits.labelled))),
-		secondLooks: new(sumOf(&all)).secondLooks(),
-		markedRate:  min(1, rate(&marked, &held.OnlyCandidate)/rate(&served.OnlyCandidate, &held.OnlyIncumbent)),
+		lean:       max(0, min(most, onRejects-leastWrong(audits.defective, audits.labelled))),
+		markedRate: min(1, rate(&marked, &held.OnlyCandidate)/rate(&served.OnlyCandidate, &held.OnlyIncumbent)),
 	}
 }
 
@@ -126,35 +130,34 @@ func (l lab) leanAfter(labelsRang bool) float64 {
 }
 
 // signs reads a tally, for all defects or for one class.
-func (l lab) signs(t *health.Tally, class string, held bool) signs {
+func (l lab) signs(t *health.Tally, class string, held bool) (s signs) {
 	c := &t.Counts
-	s := l.signsOf(&c.Both, &c.OnlyIncumbent, &c.OnlyCandidate, held)
+	l.read(&s, &c.Both, &c.OnlyIncumbent, &c.OnlyCandidate, held)
 	s.parts = float64(c.Paired())
 	if class != "" {
 		var found health.ClassCounts
 		if i := slices.IndexFunc(t.Classes, func(c health.ClassCounts) bool { return c.Class == class }); i >= 0 {
 			found = t.Classes[i]
 		}
-		own := l.signsOf(&found.Both, &found.OnlyIncumbent, &found.OnlyCandidate, held)
-		s.lost, s.joint = own.lost, own.joint
+		var own signs
+		l.read(&own, &found.Both, &found.OnlyIncumbent, &found.OnlyCandidate, held)
+		s.lost, s.joint, s.gained, s.offset = own.lost, own.joint, own.gained, own.offset
+		s.confirmed, s.confirmedGained, s.overturned = own.confirmed, own.confirmedGained, own.overturned
 	}
 	return s
 }
 
-// signsOf reads the cells of the joint, lost and gained parts.
-func (l lab) signsOf(caught, missed, added *health.Cell, held bool) signs {
-	s := signs{
-		lostParts: float64(missed.Judged), gainedParts: float64(added.Judged), jointParts: float64(caught.Judged), partRuns: float64(missed.PartRuns + added.PartRuns),
-		lost: float64(missed.Defective), joint: float64(caught.Defective), goodLost: float64(missed.Labelled - missed.Defective), lostRuns: float64(missed.DefectRuns),
-		gained: float64(added.Defective), labelledGained: float64(added.Labelled),
+// read sets the signs to those in the cells of the joint, lost and gained parts. Copying them took a sixth of a look.
+func (l lab) read(s *signs, caught, missed, added *health.Cell, held bool) {
+	rate := l.markedRate // at which the lost parts are labelled, while they are the marked ones
+	if held {
+		rate = 1
 	}
-	if l.secondLooks {
-		s.lost = float64(missed.Confirmed)
-	}
-	if !held { // the lost parts are then the marked ones
-		s.joint *= l.markedRate
-	}
-	return s
+	s.lostParts, s.gainedParts, s.jointParts = float64(missed.Judged), float64(added.Judged), float64(caught.Judged)
+	s.partRuns, s.lostRuns = float64(missed.PartRuns+added.PartRuns), float64(missed.DefectRuns)
+	s.lost, s.joint, s.goodLost = float64(missed.Defective), rate*float64(caught.Defective), float64(missed.Labelled-missed.Defective)
+	s.gained, s.labelledGained, s.offset = float64(added.Defective), float64(added.Labelled), rate*float64(added.Defective)
+	s.confirmed, s.confirmedGained, s.overturned = float64(missed.Confirmed), float64(added.Confirmed), float64(missed.Overturned)
 }
 
 // history is a scope's signs by their age.
@@ -213,66 +216,18 @@ func (h *history) add(s *signs, age int64, epoch plan.Epoch, a answers) {
 	}
 }
 
-// join adds another scope's signs, as far as the label alarm reads them.
+// join adds another scope's signs, but for what its lifts have answered.
 func (h *history) join(other *history) {
 	for i := range h.windows {
 		h.windows[i].add(&other.windows[i], 1)
 	}
 	h.all.add(&other.all, 1)
+	h.known.add(&other.known, 1)
 }
 
 // upperShare returns the share that hits are of n, net of some others, plus three deviations.
 func upperShare(hits, others, n float64) float64 {
 	return (hits - others + 3*math.Sqrt(max(0, hits+others)+1)) / (max(0, n) + 1)
-}
-
-// labelAlarm reports whether the lost defects have lately risen above their earlier share in usual, which is the scope
-// itself or its parent. A line is also given its plant as peers. A machine must also lose more than the others of each scope
-// that it is among, in the same minutes.
-func (h *history) labelAlarm(slack float64, usual, others *history, secondLooks bool, odds float64, among ...*history) bool {
-	// So high a share is never usual, and so many defects among the lost parts are never wrong labels.
-	const grossShare, beyondWrong = 0.5, 2 * mostWrong
-	var recent, othersRecent signs
-	var amongRecent [2]signs
-	cleared := h.cleared.lostShare()
-	if others != nil {
-		cleared = max(cleared, others.cleared.lostShare())
-	}
-	for i := range h.windows {
-		recent.add(&h.windows[i], 1)
-		if others != nil {
-			othersRecent.add(&others.windows[i], 1)
-		}
-		for j, scope := range among {
-			amongRecent[j].add(&scope.windows[i], 1)
-		}
-		if h.windows[i].lost == 0 {
-			continue
-		}
-		earlier := usual.all.less(&recent)
-		margin := slack + max(min(grossShare, upperShare(earlier.lost, 0, earlier.lost+earlier.joint)), cleared)
-		for j := range among {
-			margin = max(margin, slack+new(amongRecent[j].less(&recent)).lostShare())
-		}
-		runs := 1 + max(runExcess(recent.lostRuns, recent.lost), runExcess(usual.all.lostRuns, usual.all.lost))
-		if margin >= 1 || (balance{against: recent.lost, even: recent.joint, runs: runs}).shareAbove(margin) < odds {
-			continue
-		}
-		// More false rejects of the old version's bring more wrong labels, but leave the defective share of the lost parts as it was.
-		if others != nil {
-			earlier = othersRecent.less(&recent)
-		}
-		// A careless shift raises it, and that of the gained parts as much.
-		careless := max(0, recent.gained/(recent.labelledGained+1)-earlier.gained/(max(0, earlier.labelledGained)+1))
-		share := min(beyondWrong, careless+ceiling(max(0, earlier.lost), max(0, earlier.lost+earlier.goodLost)))
-		if secondLooks {
-			share = min(share, mostWrongTwice)
-		}
-		if (balance{against: recent.lost, even: recent.goodLost, runs: runs}).shareAbove(share) >= odds {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *signs) lostShare() float64 { return s.lost / (s.lost + s.joint + 1) }

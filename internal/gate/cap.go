@@ -2,6 +2,7 @@ package gate
 
 import (
 	"math"
+	"slices"
 
 	"kestrel/internal/fleet"
 )
@@ -30,13 +31,10 @@ func (v *plantView) mayCap() (lines []fleet.LineID) {
 	if len(ruledOut) == 0 {
 		return nil
 	}
-	// A false suspicion only costs marks, so it does not wait for second looks.
-	first := *v
-	first.lab.secondLooks = false
 	var whole history
 	for i := range v.lines {
 		if line := &v.lines[i]; !line.apart && !v.held(fleet.Scope(line.ID)) {
-			first.history(&whole, line, "", answersOn(v.Lifted, plant, ""), answersOn(v.Lifted, fleet.Scope(line.ID), ""))
+			v.history(&whole, line, "", answersOn(v.Lifted, plant, ""), answersOn(v.Lifted, fleet.Scope(line.ID), ""))
 		}
 	}
 	if whole.suspects(plantLevel.allowing(v.allowed)) {
@@ -45,8 +43,8 @@ func (v *plantView) mayCap() (lines []fleet.LineID) {
 	for _, line := range ruledOut {
 		answered := answersOn(v.Lifted, fleet.Scope(line.ID), "")
 		own := history{newest: line.sinceEachSecond(v.now, answered)}
-		first.history(&own, line, "", answered, answers{})
-		if !own.suspects(lineLevel.allowing(line.AllowedLoss)) {
+		v.history(&own, line, "", answered, answers{})
+		if !own.suspects(lineLevel.allowing(line.AllowedLoss)) && !slices.ContainsFunc(v.suspects, func(s suspect) bool { return s.on(line) }) {
 			lines = append(lines, line.ID)
 		}
 	}
@@ -55,5 +53,7 @@ func (v *plantView) mayCap() (lines []fleet.LineID) {
 
 // suspects reports whether an alarm has reached the odds of a suspicion, which it does well before it rings.
 func (h *history) suspects(l level) bool {
-	return h.labelAlarm(l.slack, h, nil, false, suspicion) || h.surgeAlarm(l.surge, hour, h, suspicion) || h.collapseAlarm(l.surge, h, suspicion)
+	// With no more slack than a hold has, chance would reach such low odds several times a day.
+	l.slack, l.ofOneLine = l.allowed+0.01, false
+	return labelAlarm{level: l, own: h, usual: h}.rings(suspicion) || h.surgeAlarm(l.surge, hour, h, suspicion) || h.collapseAlarm(l.surge, h, suspicion)
 }

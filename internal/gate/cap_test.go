@@ -72,8 +72,8 @@ func TestTheFirstSuspicionLiftsTheCapBeforeAnyHold(t *testing.T) {
 		lots []lot
 		left int
 	}{
-		"labels on one line, without their second looks": {1, []lot{{7, lostDefect}, {20, caughtDefect}, {8000, cleanPass}}, 7},
-		"a few labels on each line":                      {8, []lot{{2, lostDefect}, {10, caughtDefect}, {8000, cleanPass}}, 0},
+		"labels on one line, without their second looks": {1, []lot{{4, lostDefect}, {20, caughtDefect}, {8000, cleanPass}}, 7},
+		"a few labels on each line":                      {8, []lot{{1, lostDefect}, {10, caughtDefect}, {8000, cleanPass}}, 0},
 		"lost parts without labels":                      {1, []lot{{16, unlabelled}, {8000, cleanPass}}, 7},
 	} {
 		s := newSite(8)

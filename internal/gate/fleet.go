@@ -42,8 +42,8 @@ func (f *Fleet) Judge() Verdict {
 func (f *Fleet) judge() (v Verdict) {
 	all := f.sums(func(*health.Tally) bool { return true })
 	labs := f.labs()
-	whole, secondLooks := f.history("", labs), !slices.ContainsFunc(labs, func(l lab) bool { return !l.secondLooks })
-	labelsRing := whole.labelAlarm(fleetLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks, holdOdds)
+	whole := f.history("", labs)
+	labelsRing := labelAlarm{level: fleetLevel.allowing(f.AllowedLoss), own: &whole, usual: &whole}.rings(holdOdds)
 	v.Withdraw = all.proof(f.AllowedLoss, labs, labelsRing)
 	for _, h := range f.Holds {
 		held := f.sums(func(t *health.Tally) bool { return t.Epoch >= h.Began })
@@ -68,7 +68,7 @@ func (f *Fleet) judge() (v Verdict) {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundSurge, ""))
 	}
 	for _, name := range all.classes() {
-		if class := f.history(name, labs); len(v.Holds) == 0 && class.labelAlarm(fleetClassLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks, holdOdds) {
+		if class := f.history(name, labs); len(v.Holds) == 0 && (labelAlarm{level: fleetClassLevel.allowing(f.AllowedLoss), own: &class, usual: &whole}).rings(holdOdds) {
 			v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundDoubtfulLoss, name))
 		}
 	}

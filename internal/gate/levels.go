@@ -15,16 +15,18 @@ type level struct {
 	drops, lift float64
 	// slack is how far the label alarm lets the lost share rise, and surge the same for the surge alarm.
 	slack, surge float64
+	// ofOneLine says that the labels may all be one inspector's.
+	ofOneLine bool
 	// allowed is by how much the release's file has raised max_recall_drop.
 	allowed float64
 }
 
 var (
-	fleetLevel      = level{tolerated: 0.005, proof: math.Log(1 / 0.003), drops: 1, slack: 0.01, surge: 0.01}
-	plantLevel      = level{tolerated: 0.01, proof: math.Log(24 / 0.003), drops: stratumDrops, slack: 0.01, surge: 0.3}
-	lineLevel       = level{tolerated: 0.01, proof: math.Log(600 / 0.003), drops: stratumDrops, slack: 0.01, surge: 0.3}
+	fleetLevel      = level{tolerated: 0.005, proof: math.Log(1 / 0.003), drops: 1, slack: 0.005, surge: 0.01}
+	plantLevel      = level{tolerated: 0.01, proof: math.Log(24 / 0.003), drops: stratumDrops, slack: 0.002, surge: 0.3}
+	lineLevel       = level{tolerated: 0.01, proof: math.Log(600 / 0.003), drops: stratumDrops, surge: 0.3, ofOneLine: true}
 	variantLevel    = level{tolerated: 0.01, proof: math.Log(24 * 8 / 0.0005)}
-	nodeLevel       = level{lift: 0.2, slack: 0.01}
+	nodeLevel       = level{lift: 0.2, ofOneLine: true}
 	fleetClassLevel = level{tolerated: 0.1, proof: math.Log(10 / 0.0005), lift: 0.2, slack: 0.05}
 	plantClassLevel = level{tolerated: 0.1, proof: math.Log(24 * 10 / 0.0005), lift: 0.2, slack: 0.05}
 	lineClassLevel  = level{tolerated: 0.1, proof: math.Log(600 * 10 / 0.0005)}

@@ -34,9 +34,13 @@ func (m *machineCounts) add(other *machineCounts) {
 	m.PassedOver, m.OverCap = m.PassedOver+other.PassedOver, m.OverCap+other.OverCap
 }
 
+func (m *machineCounts) labels() int64 {
+	return m.Cells[joint].Labelled + m.Cells[lost].Labelled + m.Cells[gained].Labelled
+}
+
 func (m *machineCounts) tally() health.Tally {
 	return health.Tally{
-		Labels: m.Cells[joint].Labelled + m.Cells[lost].Labelled + m.Cells[gained].Labelled,
+		Labels: m.labels(),
 		Counts: health.Counts{Both: m.Cells[joint], OnlyIncumbent: m.Cells[lost], OnlyCandidate: m.Cells[gained], PassedOver: m.PassedOver, OverCap: m.OverCap},
 	}
 }

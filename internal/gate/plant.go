@@ -66,6 +66,8 @@ type lineView struct {
 	onTrust bool
 	// late is the result of isLate.
 	late bool
+	// plain is its history of all defects where no lift has answered anything, once that has been asked for.
+	plain *history
 }
 
 // view reads the release's counts.
@@ -360,6 +362,18 @@ func (v *plantView) hasHold(scope fleet.Scope) bool {
 // history adds a line's parts to that of a scope. For its plant, answered has the line's own lifts: what those have cleared
 // is no news there.
 func (v *plantView) history(h *history, line *lineView, class string, a, answered answers) {
+	if class != "" || a != (answers{}) || answered != (answers{}) {
+		v.readHistory(h, line, class, a, answered)
+		return
+	}
+	if line.plain == nil {
+		line.plain = &history{}
+		v.readHistory(line.plain, line, "", a, answered)
+	}
+	h.join(line.plain)
+}
+
+func (v *plantView) readHistory(h *history, line *lineView, class string, a, answered answers) {
 	var gated, cleared signs
 	if answered.own != nil {
 		a.since = answered.own.Began
@@ -453,15 +467,38 @@ func (v *plantView) listen() {
 		}
 		before = whole("")
 	}
-	if ground := v.rings(plant, &before, &before, plantLevel.allowing(v.allowed), false); ground != "" {
+	ground := v.rings(plant, &before, &before, plantLevel.allowing(v.allowed), false)
+	if ground == "" && len(pooled) < compared && v.sharesHeldLoss(&before, isHeld) {
+		ground = plan.GroundDoubtfulLoss
+	}
+	if ground != "" {
 		v.holdPlant(ground)
 		return
 	}
 	for _, c := range v.pool(func(line *lineView) health.Tally { return line.all }).Classes {
-		if class := whole(c.Class); !v.onlyFloors() && class.labelAlarm(plantClassLevel.allowing(v.allowed).slack, &before, nil, v.lab.secondLooks, holdOdds) {
+		if class := whole(c.Class); !v.onlyFloors() && (labelAlarm{level: plantClassLevel.allowing(v.allowed), own: &class, usual: &before}).rings(holdOdds) {
 			v.hold(alarm(plant, plan.GroundDoubtfulLoss, c.Class))
 		}
 	}
+}
+
+// sharesHeldLoss reports whether the lines that serve seem to have had, in the same minutes, the loss that has held others.
+// A held node's loss is no news of any other line.
+func (v *plantView) sharesHeldLoss(serving *history, isHeld func(*lineView) bool) bool {
+	var held history
+	a := answersOn(v.Lifted, fleet.Scope(v.Plant), "")
+	for i := range v.lines {
+		line := &v.lines[i]
+		if line.apart || !isHeld(line) || slices.ContainsFunc(v.suspects, func(s suspect) bool { return s.on(line) }) {
+			continue
+		}
+		earlier := *line
+		earlier.slices = slices.DeleteFunc(slices.Clone(line.slices), func(s slice) bool { return s.Shadow && s.From >= line.served && line.served != 0 })
+		v.readHistory(&held, &earlier, "", a, answersOn(v.Lifted, fleet.Scope(line.ID), ""))
+	}
+	held.join(serving)
+	l := plantLevel.allowing(v.allowed)
+	return !v.onlyFloors() && labelAlarm{level: l, own: serving, usual: serving}.ringing(suspicion)&labelAlarm{level: l, own: &held, usual: &held}.ringing(holdOdds) != 0
 }
 
 // holdPlant holds the whole plant, in the place of those of its lines whose alarms have just rung.
@@ -482,18 +519,14 @@ func (v *plantView) listed(class string) string {
 
 // rings returns the ground of the first alarm that rings in a line or plant, or "".
 func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, late bool) plan.Ground {
-	var others *history
-	if own != usual {
-		others = usual
-	}
 	// Where marked parts go unlabelled, only the parts themselves can show a plant's small loss.
 	slack, minutes := level.surge, int64(hour)
-	if others == nil && v.lab.markedRate < rarely {
+	if own == usual && v.lab.markedRate < rarely {
 		slack, minutes = fleetLevel.surge, day
 	}
 	switch {
 	case v.onlyFloors():
-	case own.labelAlarm(level.slack, usual, others, v.lab.secondLooks, holdOdds):
+	case labelAlarm{level: level, own: own, usual: usual}.rings(holdOdds):
 		return plan.GroundDoubtfulLoss
 	case own.surgeAlarm(slack, minutes, usual, holdOdds), v.Running == nil && own.collapseAlarm(level.surge, usual, tripOdds):
 		return plan.GroundSurge

@@ -62,14 +62,16 @@ func (v *plantView) hasSeveralNodes() bool {
 // machineHistory adds to h what some of a line's machines have compared.
 func (v *plantView) machineHistory(h *history, line *lineView, wanted func(Machine) bool) {
 	answered := answersOn(v.Lifted, fleet.Scope(line.ID), "")
+	var parts signs
 	for m, machine := range line.machines {
 		if !wanted(machine) {
 			continue
 		}
 		for i := range line.slices {
-			if s := &line.slices[i]; s.paired && m < len(s.ByMachine) {
+			if s := &line.slices[i]; s.paired && m < len(s.ByMachine) && s.ByMachine[m].labels() > 0 {
 				cells := &s.ByMachine[m].Cells
-				h.add(new(v.lab.signsOf(&cells[joint], &cells[lost], &cells[gained], s.Shadow)), v.now-s.From, s.Now.Epoch, answered)
+				v.lab.read(&parts, &cells[joint], &cells[lost], &cells[gained], s.Shadow)
+				h.add(&parts, v.now-s.From, s.Now.Epoch, answered)
 			}
 		}
 	}
@@ -83,17 +85,15 @@ func (v *plantView) findSuspects() (found []suspect) {
 	var plant history
 	lines := make([]history, len(v.lines))
 	for i := range v.lines {
-		if v.machineHistory(&lines[i], &v.lines[i], anyMachine); !v.lines[i].apart {
+		line := &v.lines[i]
+		if v.history(&lines[i], line, "", answersOn(v.Lifted, fleet.Scope(line.ID), ""), answers{}); !line.apart {
 			plant.join(&lines[i])
 		}
 	}
 	test := func(m Machine, own *history, l level, tests int, among ...*history) {
-		many := math.Log(float64(tests))
-		rings := func(odds float64) bool {
-			return own.labelAlarm(l.slack, among[0], among[0], v.lab.secondLooks, odds+many, among...)
-		}
-		if rings(namingOdds) {
-			found = append(found, suspect{m, rings(holdOdds), own.all.lost})
+		a, many := labelAlarm{level: l, own: own, usual: among[0], among: among}, math.Log(float64(tests))
+		if a.rings(namingOdds + many) {
+			found = append(found, suspect{m, a.rings(holdOdds + many), own.all.lost})
 		}
 	}
 	for i := range v.lines {
@@ -148,7 +148,7 @@ func (m Machine) charge(line fleet.LineID) Charge {
 }
 
 // uncleared returns a suspect of the line whose own labels under a hold have yet to rule out a loss. Its line mates' would
-// lift the hold first. One that has judged nothing meanwhile is out of service, and keeps nobody waiting.
+// lift the hold first. One that is out of service keeps nobody waiting.
 func (v *plantView) uncleared(line *lineView, underHold sliceFilter) (Machine, bool) {
 	for _, s := range v.suspects {
 		if !s.on(line) {
@@ -158,13 +158,30 @@ func (v *plantView) uncleared(line *lineView, underHold sliceFilter) (Machine, b
 		if s.Node == "" {
 			l, own = plantLevel.allowing(v.allowed), v.pool(func(line *lineView) health.Tally { return line.partOf(underHold, s.includes) })
 		}
-		all := underHold.sum(line).Counts
-		absent := own.Counts.Paired() == 0 && all.Both.Judged+all.OnlyIncumbent.Judged >= fewRejects
-		if !absent && rulesOutLoss(l.cleared(), sumOf(&own)).odds < passThreshold(v.criteria()) {
+		if !line.worksWithout(s.Machine) && rulesOutLoss(l.cleared(), sumOf(&own)).odds < passThreshold(v.criteria()) {
 			return s.Machine, true
 		}
 	}
 	return Machine{}, false
+}
+
+// worksWithout reports whether the line has had many rejects since the last that a machine compared.
+func (line *lineView) worksWithout(m Machine) bool {
+	var last, rejects int64
+	for i := range line.slices {
+		s := &line.slices[i]
+		for j := range s.ByMachine {
+			if m.includes(line.machines[j]) && s.ByMachine[j] != (machineCounts{}) {
+				last = max(last, s.To())
+			}
+		}
+	}
+	for i := range line.slices {
+		if s := &line.slices[i]; s.From >= last {
+			rejects += s.Now.Counts.Both.Judged + s.Now.Counts.OnlyIncumbent.Judged
+		}
+	}
+	return rejects >= fewRejects
 }
 
 // onlyNode returns the one node without which a sum would no longer speak against the version, if there is one.

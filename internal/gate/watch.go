@@ -80,6 +80,9 @@ type series struct {
 	Buckets map[bucketKey]*bucket
 	// Parts counts them, and Views the verdicts on them.
 	Parts, Views int64
+	// last is the bucket that the minute lastKey was last found in. Most parts follow one of the same minute.
+	last    *bucket
+	lastKey bucketKey
 }
 
 type bucketKey struct {
@@ -188,9 +191,13 @@ func (w *Watch) place(o *Observation, isNew bool) (_ place, found bool) {
 		l.Trials[o.Trial] = s
 	}
 	minute := bucketKey{health.Stretch{From: minuteOf(o.At), Minutes: 1}, o.Wave, o.Shadow, o.Epoch}
+	if s.last != nil && s.lastKey == minute {
+		return place{s.last, l, s}, true
+	}
 	for _, age := range slices.Backward(ages[:]) {
-		if key := minute.in(within(minute.Stretch, age.minutes)); s.Buckets[key] != nil {
-			return place{s.Buckets[key], l, s}, true
+		if b := s.Buckets[minute.in(within(minute.Stretch, age.minutes))]; b != nil {
+			s.last, s.lastKey = b, minute
+			return place{b, l, s}, true
 		}
 	}
 	if isNew {
@@ -329,6 +336,7 @@ func (w *Watch) Age(now time.Time) {
 }
 
 func (s *series) age(clock *ageClock, expires bool) {
+	s.last = nil
 	var days []int64
 	for _, key := range slices.Collect(maps.Keys(s.Buckets)) {
 		joined := key.in(aged(key.Stretch, clock.Now))

@@ -80,8 +80,12 @@ type scenario struct {
 	badCanary bool
 	// patience is how long a wave may take before it counts as needing a person.
 	patience int
-	// fewPlants runs only the last four, and endsWhenHeld no further than the hold. Both save time where one line is bad.
-	fewPlants, endsWhenHeld bool
+	// lastPlants runs only so many, and endsWhenHeld no further than the hold. Both save time where one line is bad.
+	// HQ does not judge a single plant, whose loss it would take for the fleet's.
+	lastPlants   int
+	endsWhenHeld bool
+	// everyStep looks at a sound version after each step, so that no brief alarm is missed.
+	everyStep bool
 	// nodes is how many each line deals its parts to, or zero if the case does not tell them apart. With variants, the last has
 	// one of its own. With onlyLastNode, the candidate is worse only there.
 	nodes                  int

@@ -46,7 +46,7 @@ func (w *world) watchUntil(until int) ending {
 			w.defects, w.shipped = 0, 0
 		}
 		switch {
-		case !w.realistic:
+		case !w.realistic, w.everyStep:
 			w.stride = w.step
 		case w.now < w.soundUntil:
 			w.stride = min(longStride, w.soundUntil-w.now)
@@ -66,10 +66,10 @@ func (w *world) watchUntil(until int) ending {
 		w.wave = 0
 		w.askOracle()
 		// A sound version is looked at every half hour, which can hide a brief alarm.
-		if sound := w.now <= w.soundUntil || w.soundUntil == 0; sound && w.realistic && w.now%(30*minute) != 0 && len(w.hq.Standing()) == 0 {
+		if sound := w.now <= w.soundUntil || w.soundUntil == 0; sound && w.realistic && !w.everyStep && w.now%(30*minute) != 0 && len(w.hq.Standing()) == 0 {
 			continue
 		}
-		if w.judgePlants() || w.realistic && w.judgeFleet() {
+		if w.judgePlants() || w.realistic && len(w.plants) > 1 && w.judgeFleet() {
 			return end(gate.RollBack)
 		}
 		if heldAt == 0 && w.now > w.soundUntil && !w.anyLine(func(l *line) bool { return w.worse(l) && !l.held }) {

@@ -79,6 +79,10 @@ func withVariants(s *scenario) { s.variants = true }
 
 func onLastNode(s *scenario) { s.onlyLastNode = true }
 
+func alone(s *scenario) { s.lastPlants = 1 }
+
+func closely(s *scenario) { s.everyStep, s.step = true, 4*minute }
+
 func untilHeld(s *scenario) { s.endsWhenHeld = true }
 
 func stale(s *scenario) { s.staleReferences = true }
@@ -217,7 +221,7 @@ func holdRows() (rows []row) {
 			s.labels = habits{labelling{share: 0.9}, labelling{share: marked}, labelling{share: 0.0002}}
 		}
 	}
-	oneLine := func(s *scenario) { s.only, s.fewPlants, s.endsWhenHeld = "p24/l25", true, !s.looks }
+	oneLine := func(s *scenario) { s.only, s.lastPlants, s.endsWhenHeld = "p24/l25", 4, !s.looks }
 	onePlant, passesAll := onlyIn("p24"), keepingRejects(0)
 	for _, lab := range []struct {
 		words  string
@@ -245,8 +249,21 @@ func holdRows() (rows []row) {
 			return without
 		}
 		fall := func(name string, recall, hold, withdraw float64, changes ...change) {
-			add(name, fleetDay, recall, append(changes, turningBad), target{minutesToHold, hold}, target{minutesToWithdraw, withdraw}, target{neverHeld, none}, target{oracleToHold, none})
+			add(name, fleetDay, recall, append(changes, turningBad), target{minutesToHold, hold}, target{minutesToWithdraw, withdraw}, target{neverHeld, none})
 		}
+		// These end at the hold, and leave out the sound plants, so that hundreds of runs take minutes.
+		timeToHold := func(name string, recall, most float64, changes ...change) {
+			add("time to hold "+name, fleetDay, recall, append(changes, turningBad, untilHeld), target{minutesToHold, either(most, none)}, target{oracleToHold, none}, target{neverHeld, none})
+		}
+		timeToHold("the fleet at 0.90", 0.90, 3)
+		timeToHold("a plant at 0.90", 0.90, 12, onePlant, alone)
+		timeToHold("a line at 0.90", 0.90, 80, oneLine, alone)
+		timeToHold("one node of six at 0.50", 0.50, 60, oneLine, alone, withNodes(6), onLastNode)
+		timeToHold("a variant on one node in six at 0.50", 0.50, none, onePlant, alone, withNodes(6), onLastNode, withVariants)
+		soundShift := afterPromotion(wave{}, shift)
+		add("one plant's sound shift", soundShift, 0.98, []change{alone, closely}, target{rolledBack, 1}, target{tripped, none}, target{falselyHeld, 0.5})
+		add("one plant's shift of drift, where inspectors lean", soundShift, 0.98, []change{alone, closely, driftingRejects, leaning},
+			target{rolledBack, 1}, target{tripped, none}, target{falselyHeld, none})
 		fall("the fleet falls to 0.90", 0.90, 7, either(13, 15))
 		fall("the fleet falls to 0.50", 0.50, 1, 5)
 		fall("the fleet passes everything", 0, 1, 4, passesAll)
@@ -256,8 +273,6 @@ func holdRows() (rows []row) {
 		fall("a line passes everything", 0, 8, either(70, none), oneLine, passesAll)
 		fall("a line goes blind", 0, either(25, 60), either(80, none), oneLine)
 		fall("a line falls to 0.90", 0.90, either(240, 1440), either(720, none), oneLine)
-		fall("one node of six falls to 0.50", 0.50, either(60, none), none, oneLine, withNodes(6), onLastNode, untilHeld)
-		fall("a variant on one node in six falls to 0.50 in a plant", 0.50, none, none, onePlant, withNodes(6), onLastNode, withVariants)
 		fall("the fleet goes blind to a class", 0.98, none, none, func(s *scenario) { s.blind = true })
 		fall("good parts an hour late, as the fleet falls to 0.90", 0.90, none, none, goodsAnHourLate)
 		ships := []target{{minutesToPass, none}, {minutesToLastLine, either(200, 350)}, {rolledBack, 1}}

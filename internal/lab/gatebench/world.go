@@ -128,8 +128,8 @@ func newWorld(s *scenario, random *rand.Rand) *world {
 		}
 		w.plants = append(w.plants, p)
 	}
-	if s.fewPlants {
-		w.plants = w.plants[plants-4:]
+	if s.lastPlants > 0 {
+		w.plants = w.plants[plants-s.lastPlants:]
 	}
 	return w
 }
