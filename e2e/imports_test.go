@@ -49,7 +49,7 @@ func TestRolesImportNeitherEachOtherNorTheLab(t *testing.T) {
 }
 
 func TestRulesDoNoIO(t *testing.T) {
-	for _, rules := range []string{"account", "plant/linewatch", "plan/fence", "plan/preview", "node/swap", "site/otheragents", "site/relay", "site/scoring", "site/ledger/coverage", "site/ledger/join", "site/ledger/told", "gate", "hq/catchup", "hq/quality", "hq/rollout", "hq/trust", "hq/tracker"} {
+	for _, rules := range []string{"account", "plant/linewatch", "plan/fence", "plan/preview", "node/swap", "site/otheragents", "site/relay", "site/scoring", "site/ledger/coverage", "site/ledger/join", "site/ledger/told", "gate", "hq/catchup", "hq/past", "hq/quality", "hq/rollout", "hq/trust", "hq/tracker"} {
 		parsesOnly := func(path string) bool { return path == "net/netip" || path == "net/url" }
 		forbid(t, slices.DeleteFunc(goList(t, "Imports", "internal/"+rules), parsesOnly), rules+" holds rules",
 			"os", "net", "log", "crypto/rand", "kestrel/internal/platform/clock", "kestrel/internal/rpc", "kestrel/internal/modelstore")

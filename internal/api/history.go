@@ -129,6 +129,7 @@ const (
 	ActionBury          Action = "bury_history"
 	ActionDiverge       Action = "plant_diverged"
 	ActionEnrol         Action = "enrol"
+	ActionArchive       Action = "archive"
 	// ActionMerge is only in the histories of releases 2 and 3.
 	ActionMerge Action = "merge_plan"
 )

@@ -11,6 +11,7 @@ import (
 	"io"
 	"time"
 
+	"kestrel/internal/hq/past"
 	"kestrel/internal/hq/replica"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/modelstore"
@@ -49,6 +50,11 @@ func (l backupLabel) sum() plan.Digest {
 	return sha256.Sum256(fmt.Appendf(nil, "%d %d %d", l.Format, l.Epoch, l.Time.UnixNano()))
 }
 
+// filesOf returns the stored files that a backup of the state has: the models, and then the archive.
+func filesOf(state *rollout.State) []plan.Model {
+	return append(state.Keep(), past.Files(state.Past.Out())...)
+}
+
 func (s *server) writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept starts) error {
 	encoded, err := state.Encode()
 	if err != nil {
@@ -80,7 +86,7 @@ func (s *server) writeBackup(ctx context.Context, w io.Writer, state *rollout.St
 		return err
 	}
 	sum := sha256.New()
-	for _, model := range state.Keep() {
+	for _, model := range filesOf(state) {
 		upload, err := s.shelf.scan(ctx, model)
 		if err != nil {
 			return err
@@ -142,7 +148,7 @@ func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, 
 // readBackupRest hands a backup's models to receive, and returns its starts. They must be exactly the models that the state names.
 func readBackupRest(ctx context.Context, archive *tar.Reader, label backupLabel, state *rollout.State, receive func(context.Context, io.Reader) (plan.Model, error)) (kept starts, _ error) {
 	sum := sha256.New()
-	for _, want := range state.Keep() {
+	for _, want := range filesOf(state) {
 		if _, err := archive.Next(); err != nil {
 			return nil, badBackup(err)
 		}
@@ -183,7 +189,7 @@ func storeBackupRest(ctx context.Context, archive *tar.Reader, label backupLabel
 	if err != nil {
 		return nil, err
 	}
-	for _, model := range state.Keep() {
+	for _, model := range filesOf(state) {
 		shelf.pinOnDisk(model)
 	}
 	return kept, nil

@@ -79,6 +79,11 @@ func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, 
 			}
 			p.Founds = newRun()
 		}
+		if moved, err := s.recallFirst(ctx, now, p); err != nil {
+			return api.Result{}, err
+		} else if moved {
+			continue
+		}
 		if asked, err := s.askFirst(ctx, now, p); err != nil {
 			return api.Result{}, err
 		} else if asked {
@@ -239,6 +244,10 @@ func (s *server) preview(p proposal) (api.Result, error) {
 	if s.closed(now) && s.founding(now) != nil {
 		p.Founds = newRun()
 	}
-	_, result, err := now.Decide(p.Request)
+	recall, err := s.archive().For(context.Background(), now.State, p.Request)
+	if err != nil {
+		return api.Result{}, err
+	}
+	_, result, err := recall.View(now.State).Decide(p.Request)
 	return result, err
 }

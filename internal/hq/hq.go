@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kestrel/internal/config"
+	"kestrel/internal/hq/past"
 	"kestrel/internal/hq/replica"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/signon"
@@ -69,6 +70,7 @@ type server struct {
 	renewals   renewals
 	copies     singleflight.Group
 	sealer     *sealer
+	segments   segmentCopies
 	// reading admits one plant's copy at a time, since each takes as much memory as the state.
 	reading clock.Mutex
 	// stopping is closed when the replica begins to stop.
@@ -117,7 +119,7 @@ func (s *server) serve(ctx context.Context, cfg config.Machine, checkModel Model
 	s.stopping = ctx.Done()
 	for _, run := range []func(context.Context) error{
 		s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.saveOrders, s.shelf.repair, s.scrub, s.sweep, s.sealer.given.Run, s.sealer.shown.Run,
-		s.enrol, s.renew, s.keepTrust, s.renewSelf, s.awaitSuccessor,
+		s.enrol, s.renew, s.keepTrust, s.renewSelf, s.awaitSuccessor, s.keepArchiving,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}
@@ -191,7 +193,10 @@ func open(cfg config.Machine) (*server, error) {
 	for i := 1; i < len(cfg.Replicas); i++ {
 		sources = append(sources, modelstore.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: s.bulk, Far: true})
 	}
-	s.shelf = newShelf(models, sources, func() []plan.Model { return s.machine.state().KeepUnordered() })
+	s.shelf = newShelf(models, sources, func() []plan.Model {
+		state := s.machine.state()
+		return append(state.KeepUnordered(), past.Files(state.Past.Segments)...)
+	})
 	s.shelf.origin = func(files plan.Digest) (plan.Digest, plan.VariantName) {
 		return rollout.VariantOrigin(s.machine.state(), files)
 	}
@@ -215,6 +220,10 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle("POST "+rpc.PathShowSnapshot, rpc.Only(keepCertificate(rpc.Handle(s.serveShowSnapshot)), pki.Site))
 	mux.Handle("POST "+pathShown, rpc.Only(rpc.HandleUpTo(maxShownCopy, s.serveShown), pki.HQ))
 	mux.Handle("POST "+pathShownParcel, rpc.Only(rpc.Handle(s.serveShownParcel), pki.HQ))
+	mux.Handle("POST "+rpc.PathSegments, rpc.Only(keepCertificate(rpc.Handle(s.serveSegments)), pki.Site))
+	mux.Handle("POST "+rpc.PathGiveSegment, rpc.Only(keepCertificate(rpc.Handle(s.serveGiveSegment)), pki.Site))
+	mux.Handle("POST "+pathSegments, rpc.Only(rpc.Handle(s.serveSegmentsCall), pki.HQ))
+	mux.Handle("POST "+pathSegmentParcel, rpc.Only(rpc.Handle(s.serveSegmentParcel), pki.HQ))
 	mux.Handle("POST "+pathBorrow, rpc.Only(rpc.Handle(s.serveBorrow), pki.HQ))
 	mux.Handle("POST "+pathWaiting, rpc.Only(rpc.Handle(s.serveWaiting), pki.HQ))
 	mux.Handle("POST "+pathWitness, rpc.Only(rpc.Handle(s.serveWitness), pki.HQ))

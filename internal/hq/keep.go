@@ -32,6 +32,8 @@ type keepRequest struct {
 	plan.Model
 	// Reread asks for every byte to be read first. A copy that is there already may have gone bad.
 	Reread bool `json:"reread,omitempty"`
+	// Segment says that it is a part of the archive, and so needs no check as a model.
+	Segment bool `json:"segment,omitempty"`
 }
 
 // onDisk says whether a replica has a model's verified bytes on its disk, and if not, what keeps it from copying them.
@@ -66,6 +68,9 @@ func (s *server) serveKeep(ctx context.Context, _ pki.Name, in keepRequest) (onD
 	}
 	if !s.shelf.matches(model) {
 		return onDisk{Trouble: "its copy has another index or size"}, nil
+	}
+	if in.Segment {
+		return onDisk{Has: true}, nil
 	}
 	needs, err := s.shelf.check(model)
 	// A later release may refuse what an earlier one has published. Those files are not lost, and nodes check them at each load.

@@ -13,6 +13,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/archive"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/signon"
 	"kestrel/internal/plan"
@@ -24,7 +25,7 @@ func (r rest) modelCalls() {
 		func(context.Context, *struct{}) ([]api.Model, error) { return listModels(r.machine.state()), nil })
 
 	answer(r, r.operation("model", "GET /v1/models/{version}", viewing, "Show one version"),
-		func(_ context.Context, in *named) (api.Model, error) { return findModel(r.machine.state(), in.Version) })
+		func(ctx context.Context, in *named) (api.Model, error) { return r.findModel(ctx, in.Version) })
 	files := r.operation("model-files", "GET /v1/models/{version}/files", access{role: plan.Publisher, local: true}, "Download a version's files")
 	files.Responses = map[string]*huma.Response{"200": {Description: "A tar archive.", Content: map[string]*huma.MediaType{"application/x-tar": {}}}}
 	register(r, files, r.modelFiles)
@@ -112,8 +113,8 @@ func (s *server) takeUpload(ctx context.Context, receive receiver) (plan.Model, 
 }
 
 // storedModel returns a version whose files this replica holds.
-func (s *server) storedModel(v plan.Version) (api.Model, error) {
-	m, err := findModel(s.machine.state(), v)
+func (s *server) storedModel(ctx context.Context, v plan.Version) (api.Model, error) {
+	m, err := s.findModel(ctx, v)
 	switch {
 	case err != nil:
 		return m, err
@@ -127,8 +128,8 @@ func (s *server) storedModel(v plan.Version) (api.Model, error) {
 
 const specFile, maxSpecSize = "model.json", 1 << 20
 
-func (s *server) modelSpec(_ context.Context, in *named) (*huma.StreamResponse, error) {
-	m, err := s.storedModel(in.Version)
+func (s *server) modelSpec(ctx context.Context, in *named) (*huma.StreamResponse, error) {
+	m, err := s.storedModel(ctx, in.Version)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +144,7 @@ func (s *server) modelSpec(_ context.Context, in *named) (*huma.StreamResponse, 
 }
 
 func (s *server) uploadSpec(ctx context.Context, in *named) (plan.Model, error) {
-	m, err := s.storedModel(in.Version)
+	m, err := s.storedModel(ctx, in.Version)
 	if err != nil {
 		return plan.Model{}, err
 	}
@@ -157,7 +158,7 @@ func (s *server) uploadSpec(ctx context.Context, in *named) (plan.Model, error) 
 }
 
 func (s *server) modelFiles(ctx context.Context, in *named) (*huma.StreamResponse, error) {
-	m, err := s.storedModel(in.Version)
+	m, err := s.storedModel(ctx, in.Version)
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +173,11 @@ func (s *server) modelFiles(ctx context.Context, in *named) (*huma.StreamRespons
 	}}, nil
 }
 
-func findModel(state *rollout.State, v plan.Version) (api.Model, error) {
+func (s *server) findModel(ctx context.Context, v plan.Version) (api.Model, error) {
+	state, err := s.stateWith(ctx, s.machine.state(), archive.Archive.Version, v)
+	if err != nil {
+		return api.Model{}, err
+	}
 	for _, m := range listModels(state) {
 		if m.Version == v {
 			return m, nil

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/archive"
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
@@ -90,6 +91,9 @@ func (r rest) qualityCalls() {
 
 func (s *server) quality(ctx context.Context, q *api.QualityQuery) ([]api.Quality, error) {
 	state, log, err := s.qualityLog(ctx)
+	if err == nil {
+		state, err = s.stateWith(ctx, state, archive.Archive.Version, q.Version)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func VerifyBackup(ctx context.Context, r io.Reader) (BackupContents, error) {
 	if err != nil {
 		return BackupContents{}, err
 	}
-	contents := BackupContents{Cluster: label.Cluster, Time: label.Time, Epoch: state.Epoch, Plants: len(state.Fleet.Plants), Changes: len(state.History)}
+	contents := BackupContents{Cluster: label.Cluster, Time: label.Time, Epoch: state.Epoch, Plants: len(state.Fleet.Plants), Changes: int(state.Seq)}
 	for _, m := range state.Catalogue() {
 		contents.Models = append(contents.Models, m.Version)
 	}

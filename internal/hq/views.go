@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/archive"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
@@ -38,28 +39,32 @@ func (r rest) viewCalls() {
 	register(r, r.operation("status", "GET /v1/status", access{role: plan.Viewer, stale: true}, "Show rollouts, plants and nodes"), r.status)
 	answer(r, r.operation("node", "GET /v1/nodes/{plant}/{line}/{node}", viewing, "Show a node's last failure, latency, disk and processor"), r.nodeDetail)
 	answer(r, r.operation("get-fleet", "GET /v1/fleet", viewing, "Give the roster as a fleet file"), r.appliedFleet)
-	versionView(r, r.operation("rollout", "GET /v1/rollouts/{version}", viewing, "Show a version's latest rollout"), (*tracker.Tracker).Rollout)
-	versionView(r, r.operation("explain", "GET /v1/rollouts/{version}/explanation", viewing, "Show a rollout's evidence"), (*tracker.Tracker).Explain)
-	versionView(r, r.operation("rollback-progress", "GET /v1/rollbacks/{version}", viewing, "Show how far a rollback has come"), (*tracker.Tracker).Rollback)
+	versionView(r, r.operation("rollout", "GET /v1/rollouts/{version}", viewing, "Show a version's latest rollout"), archive.Archive.Version, (*tracker.Tracker).Rollout)
+	versionView(r, r.operation("explain", "GET /v1/rollouts/{version}/explanation", viewing, "Show a rollout's evidence"), archive.Archive.Evidence, (*tracker.Tracker).Explain)
+	versionView(r, r.operation("rollback-progress", "GET /v1/rollbacks/{version}", viewing, "Show how far a rollback has come"), archive.Archive.Version, (*tracker.Tracker).Rollback)
 	answer(r, r.operation("history", "GET /v1/history", viewing, "List a page of the audit history, oldest first"),
-		func(_ context.Context, in *api.HistoryQuery) ([]*api.Entry, error) {
-			page := r.machine.state().Search(*in)
+		func(ctx context.Context, in *api.HistoryQuery) ([]*api.Entry, error) {
+			page, err := r.archive().Search(ctx, r.machine.state(), *in)
 			for i, entry := range page {
 				if in.Brief {
 					page[i] = new(*entry)
 					page[i].Evidence = nil
 				}
 			}
-			return page, nil
+			return page, err
 		})
 	answer(r, r.operation("replica", "GET /v1/replica", access{role: anyRole, local: true, stale: true}, "Show this replica's own view"),
 		func(context.Context, *struct{}) (api.Replica, error) { return r.ownView(), nil })
 }
 
-func versionView[View any](r rest, op huma.Operation, view func(*tracker.Tracker, *rollout.State, plan.Version, time.Duration) (View, error)) {
+func versionView[View any](r rest, op huma.Operation, from recalling, view func(*tracker.Tracker, *rollout.State, plan.Version, time.Duration) (View, error)) {
 	register(r, op, func(ctx context.Context, in *watchVersion) (*watched[View], error) {
+		recall, err := from(r.archive(), ctx, r.machine.state(), in.Version)
+		if err != nil {
+			return nil, err
+		}
 		body, cursor, err := look(ctx, r.server, in.After, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (View, error) {
-			return view(t, state, in.Version, now)
+			return view(t, recall.View(state), in.Version, now)
 		})
 		return &watched[View]{cursor, body}, err
 	})

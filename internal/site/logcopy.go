@@ -36,10 +36,12 @@ const (
 
 // logCopy is the agent's copy of HQ's log, from which HQ catches up when its own disks are old or empty. The agent cannot read it.
 type logCopy struct {
-	path   string
-	store  *modelstore.Store
-	kept   atomic.Pointer[rpc.Copy]
-	wanted chan struct{}
+	path  string
+	store *modelstore.Store
+	// segments has the archive, which is the part of HQ's past that no snapshot has.
+	segments *modelstore.Store
+	kept     atomic.Pointer[rpc.Copy]
+	wanted   chan struct{}
 	// snapshots changes whenever the copy begins anew.
 	snapshots watch.Value[plan.LogPosition]
 	// offered has the entries that came with the latest plan. No plan waits for their write.
@@ -69,7 +71,11 @@ func loadCopy(data string) (*logCopy, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &logCopy{path: filepath.Join(data, copyFile), store: store, wanted: make(chan struct{}, 1)}
+	segments, err := modelstore.Open(filepath.Join(data, segmentsDir))
+	if err != nil {
+		return nil, err
+	}
+	c := &logCopy{path: filepath.Join(data, copyFile), store: store, segments: segments, wanted: make(chan struct{}, 1)}
 	var saved savedCopy
 	err = durable.Load(c.path, copyFormat, &saved)
 	held := cmp.Or(saved.Stored, &saved.Copy)

@@ -57,6 +57,7 @@ func (s *site) keepCopy(ctx context.Context) {
 	defer helpers.Wait()
 	helpers.Go(func() { s.logCopy.offered.Follow(ctx, func(_ context.Context, e *extension) { s.logCopy.extend(e) }) })
 	helpers.Go(func() { s.logCopy.scrub(ctx) })
+	helpers.Go(func() { s.keepSegments(ctx) })
 	var backoff clock.Backoff
 	var polls, fetches failures
 	var nextFetch time.Duration

@@ -296,7 +296,7 @@ func TestBuryingTwiceMakesNoSecondNote(t *testing.T) {
 	old := founded()
 	lost := after(old, publish("v2"))
 	s := after(old, rollout.Open{Run: 2}, rollout.Bury{Copy: lost}, rollout.Bury{Copy: lost}, rollout.Bury{Copy: after(lost, publish("v3"))})
-	if notes := s.Search(api.HistoryQuery{Search: "in another history: published", Limit: 9}); len(notes) != 2 {
+	if notes := rollout.Search(s, s.History, api.HistoryQuery{Search: "in another history: published", Limit: 9}); len(notes) != 2 {
 		t.Errorf("the history has %s", s.Describe(old))
 	}
 }

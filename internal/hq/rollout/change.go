@@ -77,6 +77,7 @@ type Patch struct {
 	Dropped []fleet.TrackID `json:"dropped,omitempty"`
 	// Thinned replaces the history's entry of the same Seq.
 	Thinned *api.Entry `json:"thinned,omitempty"`
+	Past    *PastPatch `json:"past,omitempty"`
 }
 
 // GoodLines gives several lines the same good versions.
@@ -141,7 +142,10 @@ func (s *State) assign(p Patch) {
 	}
 	if p.Thinned != nil {
 		s.History, s.index.historyUsed = slices.Clone(s.History), nil
-		s.History[p.Thinned.Seq-1] = p.Thinned
+		s.History.replace(p.Thinned)
+	}
+	if p.Past != nil {
+		p.Past.assignTo(s)
 	}
 	good := ByTrack[[]plan.Release]{}
 	for _, group := range p.Good {

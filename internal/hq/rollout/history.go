@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,6 +13,44 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
+
+// History is the audit trail, oldest first. It lacks the old entries about versions that are in the archive.
+type History []*api.Entry
+
+func (h History) find(seq uint64) (int, bool) {
+	return slices.BinarySearchFunc(h, seq, func(e *api.Entry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
+}
+
+// At returns the entry with that Seq, or nil.
+func (h History) At(seq uint64) *api.Entry {
+	if i, found := h.find(seq); found {
+		return h[i]
+	}
+	return nil
+}
+
+// After returns the entries with a higher Seq.
+func (h History) After(seq uint64) History {
+	i, found := h.find(seq)
+	if found {
+		i++
+	}
+	return h[i:]
+}
+
+// replace changes a history that no state shares.
+func (h History) replace(e *api.Entry) {
+	if i, found := h.find(e.Seq); found {
+		h[i] = e
+	}
+}
+
+// with returns a new history, in which the entries are added or take the place of their like.
+func (h History) with(entries []*api.Entry) History {
+	all := slices.Concat(History(entries), h)
+	slices.SortStableFunc(all, func(a, b *api.Entry) int { return cmp.Compare(a.Seq, b.Seq) })
+	return slices.CompactFunc(all, func(a, b *api.Entry) bool { return a.Seq == b.Seq })
+}
 
 // addToHistory appends in place, which the earlier states cannot see. Only a second successor of one state must copy.
 func (s *State) addToHistory(e *api.Entry) {
@@ -34,16 +73,16 @@ func (s *State) MadeBy(request string) *api.Entry {
 // Entries returns up to limit entries from before the one numbered before, oldest first. A before of zero means the
 // newest entries, and a version other than "" keeps only those about it.
 func (s *State) Entries(version plan.Version, before uint64, limit int) []*api.Entry {
-	return s.Search(api.HistoryQuery{Version: version, Before: before, Limit: limit})
+	return Search(s, s.History, api.HistoryQuery{Version: version, Before: before, Limit: limit})
 }
 
-// Search is Entries for a query that may also have words to look for.
-func (s *State) Search(q api.HistoryQuery) []*api.Entry {
+// Search is Entries for some of the state's entries, and a query that may also have words to look for.
+func Search(s *State, entries History, q api.HistoryQuery) []*api.Entry {
 	page, words := []*api.Entry{}, strings.Fields(strings.ToLower(withISODates(q.Search)))
 	for i, word := range words {
 		words[i] = stem(word)
 	}
-	for _, e := range slices.Backward(s.History) {
+	for _, e := range slices.Backward(entries) {
 		if len(page) >= q.Limit {
 			break
 		}
@@ -64,8 +103,7 @@ func (s *State) concerns(e *api.Entry, v plan.Version) bool {
 	if !withdrawn || w.Epoch != e.Epoch {
 		return false
 	}
-	i, _ := s.opening(w.Epoch)
-	return s.History[i] == e
+	return s.BeganEpoch(e)
 }
 
 // pageDate matches a date as the pages write it.

@@ -427,7 +427,7 @@ func (c Lift) decide(d *draft) error {
 
 // heldAfter reports whether a change after the one that a person has seen, if any, has recorded one of the chosen holds.
 func (s *State) heldAfter(seen uint64, chosen func(plan.Hold) bool) bool {
-	return seen != 0 && slices.ContainsFunc(s.History[min(seen, uint64(len(s.History))):], func(e *api.Entry) bool {
+	return seen != 0 && slices.ContainsFunc(s.History.After(seen), func(e *api.Entry) bool {
 		return slices.ContainsFunc(e.Held, chosen)
 	})
 }

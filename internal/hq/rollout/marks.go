@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/past"
 	"kestrel/internal/plan"
 )
 
@@ -92,9 +94,25 @@ func (s *State) Knows(plant fleet.PlantID, points ...plan.Point) bool {
 		if s.Rejoined[plant].Cover(at) || at.Run == 0 && at.Epoch <= s.recovery().Merged[plant] {
 			return false
 		}
-		i, found := s.opening(at.Epoch)
-		return !found || at.Mark != 0 && at.Mark != markOf(s.History[i])
+		began, archived := s.Past.Opening(at.Epoch)
+		if i, found := s.opening(at.Epoch); found && !archived {
+			began = past.Place{Epoch: at.Epoch, Mark: markOf(s.History[i])}
+		} else if !archived {
+			return true
+		}
+		return began.Epoch != at.Epoch || at.Mark != 0 && at.Mark != began.Mark
 	})
+}
+
+// markAt returns the mark of the entry with that Seq, or zero if the history is shorter.
+func markAt(s *State, seq uint64) plan.Mark {
+	if e := s.History.At(seq); e != nil {
+		return markOf(e)
+	}
+	if seq <= s.Past.Through() {
+		return s.Past.MarkAt(seq)
+	}
+	return 0
 }
 
 // Head names the state's history.
@@ -107,7 +125,7 @@ func (s *State) Head() plan.Head {
 
 // Continues reports whether the state has every change of the history with that head.
 func (s *State) Continues(h plan.Head) bool {
-	return h.Seq == 0 || h.Seq <= uint64(len(s.History)) && markOf(s.History[h.Seq-1]) == h.Mark
+	return h.Seq == 0 || h.Mark != 0 && markAt(s, h.Seq) == h.Mark
 }
 
 // Supersedes reports whether the state continues the history with that head, or has buried it.
@@ -117,9 +135,7 @@ func (s *State) Supersedes(h plan.Head) bool {
 
 // Beyond returns the entries of the history that the other state does not share.
 func (s *State) Beyond(other *State) []*api.Entry {
-	shared := min(len(s.History), len(other.History))
-	for shared > 0 && markOf(s.History[shared-1]) != markOf(other.History[shared-1]) {
-		shared--
-	}
-	return s.History[shared:]
+	// Two histories that have parted never meet again.
+	shared := sort.Search(int(min(s.Head().Seq, other.Head().Seq)), func(i int) bool { return markAt(s, uint64(i+1)) != markAt(other, uint64(i+1)) })
+	return s.History.After(uint64(shared))
 }

@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/past"
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
@@ -27,7 +28,7 @@ type State struct {
 	PlanEpochs PlanEpochs `json:"plan_epochs,omitzero"`
 	// Level is the build.Level that every replica must have. It never falls.
 	Level int `json:"level,omitempty"`
-	// Models has every version ever published, so that no name comes to mean other bytes.
+	// Models and the archive have every version ever published, so that no name comes to mean other bytes.
 	Models  map[plan.Version]api.ModelRecord `json:"models"`
 	Runners Runners                          `json:"runners,omitempty"`
 	// Good lists each track's releases, newest first. A rollback leaves it alone, which keeps that
@@ -86,9 +87,10 @@ type State struct {
 	// Rescue is set from a restore or a forced start until HQ opens.
 	Rescue   *Rescue   `json:"rescue,omitempty"`
 	Recovery *Recovery `json:"recovery,omitempty"`
-	// History is the audit trail, oldest first.
-	History []*api.Entry `json:"history"`
-	index   index
+	History  History   `json:"history"`
+	// Past describes the archive, which has the versions and entries that have left the state.
+	Past  past.Index `json:"past,omitzero"`
+	index index
 }
 
 // FirstAdmin is the name of the token that a cluster is founded with.

@@ -140,6 +140,14 @@ func (r *reach) addReleases(p *Patch) {
 	for _, group := range take(&p.Good) {
 		r.names[group.Model] = true
 	}
+	if moved := take(&p.Past); moved != nil {
+		for _, v := range moved.Versions {
+			r.names[r.before.NameOf(v)] = true
+		}
+		for _, a := range moved.Recalled.Versions {
+			r.names[a.Model.Name] = true
+		}
+	}
 	holds := slices.Clip(take(&p.Unheld))
 	for _, h := range take(&p.Holds) {
 		holds = append(holds, h.Hold)

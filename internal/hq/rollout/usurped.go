@@ -32,7 +32,10 @@ func (p parting) lastRun() uint64 {
 	if !p.isLast {
 		return math.MaxUint64
 	}
-	return uint64(lastRunOf(p.history.History)) + 1
+	if len(p.history.History) == 0 {
+		return 1
+	}
+	return p.history.History[lastRunOf(p.history.History)].Seq
 }
 
 func opensRun(e *api.Entry) bool {

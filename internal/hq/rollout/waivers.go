@@ -145,7 +145,7 @@ func (d *draft) voidRevokedConsents() {
 	}
 	revoked := func(action api.Action, v plan.Version) bool {
 		e := d.latest(action, v)
-		return e != nil && (!d.inForce(authorOf(e)) || e.Seconded != 0 && !d.inForce(authorOf(d.History[e.Seconded-1])))
+		return e != nil && (!d.inForce(authorOf(e)) || e.Seconded != 0 && !d.inForce(authorOf(d.History.At(e.Seconded))))
 	}
 	for _, active := range d.Active() {
 		r := *active

@@ -119,6 +119,15 @@ func (f Feeds) Apply(u Update) (Feeds, error) {
 	return next, nil
 }
 
+// Told returns the Seq of the last entry that no receiver has yet to hear of.
+func (f Feeds) Told(s *rollout.State) uint64 {
+	told := s.Seq
+	for _, hook := range f.Mark(s).LiveWebhooks() {
+		told = min(told, cmp.Or(hook.Told, told))
+	}
+	return told
+}
+
 // Mark returns the state for a backup, which holds no feeds. Each webhook says there how far its receiver has been told.
 func (f Feeds) Mark(s *rollout.State) *rollout.State {
 	marked := new(*s)
@@ -192,7 +201,7 @@ func (f Feed) nextAlarm(s *rollout.State, c conditions) (Feed, *Event) {
 }
 
 func (f Feed) nextChange(s *rollout.State) (Feed, *Event) {
-	for _, e := range s.History[min(f.Seen, uint64(len(s.History))):] {
+	for _, e := range s.History.After(f.Seen) {
 		events := eventsOf(s, e)
 		due := events[min(f.Told, len(events)):]
 		if len(due) > 1 {

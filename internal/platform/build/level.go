@@ -12,6 +12,7 @@ package build
 //     An agent passes on its nodes' levels, and the cause waiting_for_lift.
 //     HQ's log has how far a silent agent's totals had come.
 //     A version may have variants, and bring a runner that an admin has allowed.
+//     HQ's past may be in an archive.
 //
 // Add to the list whatever comes to need a level.
 const Level = 1
