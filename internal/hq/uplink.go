@@ -10,41 +10,58 @@ import (
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 )
 
-// storeHandler serves models and snapshots. Under a cap, the snapshots get what the models leave.
+// storeHandler serves models and snapshots. The snapshots get what the models leave.
 func (s *server) storeHandler() http.Handler {
-	forModels := paceModels(s.machine.state)
-	forSnapshots := func(r *http.Request, digest plan.Digest) []modelstore.Limit {
-		limits := forModels(r, digest)
-		for i := range limits {
-			limits[i].Yield = true
-		}
-		return limits
-	}
-	return s.sealer.given.Handler(forSnapshots, s.sealer.shown.Handler(forSnapshots, s.shelf.store.Handler(forModels)))
+	out := &uplink{state: s.machine.state}
+	return s.sealer.given.Handler(out.paceSnapshots, s.sealer.shown.Handler(out.paceSnapshots, s.shelf.store.Handler(out.paceModels)))
 }
 
-// paceModels keeps this replica's model bytes within each plant's link_cap and the fleet's uplink_cap.
-// Under the latter, a plant that only prefetches gets what the others leave.
-func paceModels(state func() *rollout.State) modelstore.Pace {
-	var uplink modelstore.Meter
-	var links sync.Map
-	return func(r *http.Request, model plan.Digest) []modelstore.Limit {
-		s := state()
-		plant := s.Fleet.Plant(pki.Peer(r.TLS).Plant())
-		if plant == nil {
-			return nil // another replica
-		}
-		link, _ := links.LoadOrStore(plant.ID, new(modelstore.Meter))
-		return []modelstore.Limit{
-			{Meter: link.(*modelstore.Meter), Rate: plant.LinkCap},
-			{Meter: &uplink, Rate: s.Fleet.Settings.UplinkCap, Yield: s.Fleet.Settings.UplinkCap > 0 && onlyPrefetches(s, plant, model)},
-		}
+// uplink keeps this replica's bytes within each plant's link_cap and the fleet's uplink_cap, and sends the more urgent first.
+type uplink struct {
+	state      func() *rollout.State
+	all        modelstore.Meter
+	links      sync.Map
+	precedence modelstore.Precedence
+}
+
+func (u *uplink) paceModels(r *http.Request, model plan.Digest) []modelstore.Limit {
+	s := u.state()
+	plant := s.Fleet.Plant(pki.Peer(r.TLS).Plant())
+	if plant == nil {
+		return nil // another replica
 	}
+	rank := modelstore.RankOf(r)
+	switch {
+	case rank != plan.Unranked:
+	case onlyPrefetches(s, plant, model):
+		rank = plan.ForLater
+	default:
+		rank = plan.ForNow
+	}
+	return u.limits(s, plant, rank, false)
+}
+
+func (u *uplink) paceSnapshots(r *http.Request, _ plan.Digest) []modelstore.Limit {
+	s := u.state()
+	if plant := s.Fleet.Plant(pki.Peer(r.TLS).Plant()); plant != nil {
+		return u.limits(s, plant, plan.ForLater, true)
+	}
+	return nil
+}
+
+func (u *uplink) limits(s *rollout.State, plant *fleet.Plant, rank plan.Rank, yieldsOnLink bool) []modelstore.Limit {
+	link, _ := u.links.LoadOrStore(plant.ID, new(modelstore.Meter))
+	return append(u.precedence.Limits(clock.Now(), rank),
+		modelstore.Limit{Meter: link.(*modelstore.Meter), Rate: plant.LinkCap, Yield: yieldsOnLink},
+		modelstore.Limit{Meter: &u.all, Rate: s.Fleet.Settings.UplinkCap, Yield: rank == plan.ForLater},
+	)
 }
 
 // onlyPrefetches reports whether the model is in a rollout that has reached no line of the plant, and no line there falls back to it.
+// It ranks the requests of release 5's agents.
 func onlyPrefetches(s *rollout.State, plant *fleet.Plant, model plan.Digest) bool {
 	isModel := func(r plan.Release) bool { return s.Models[r.Version].Digest == model }
 	active := slices.DeleteFunc(s.Active(), func(r *rollout.Rollout) bool { return !isModel(r.Release) })

@@ -30,6 +30,7 @@ func (d *download) drive(ctx context.Context, pull func(context.Context, *call) 
 		record := d.records.of(untried[0])
 		record.window.rate = untried[0].Rate
 		c := &call{Source: untried[0], patience: d.records.patience(untried[0], d.s.times), window: &record.window}
+		c.rank.Store(int32(c.Rank))
 		err := d.transfer(ctx, c, pull)
 		if _, local := errors.AsType[localError](err); err == nil || local {
 			return err
@@ -93,6 +94,7 @@ func (d *download) reasonToLeave(c *call, meter *rateMeter) error {
 	if len(untried) == 0 || untried[0].Addr != c.Addr {
 		return errDisplaced
 	}
+	c.rank.Store(int32(untried[0].Rank))
 	period := d.s.times.window
 	if c.Far {
 		period = farFactor * (period + c.RoundTrip)

@@ -32,6 +32,8 @@ type Source struct {
 	RoundTrip time.Duration
 	// Rate is what that link is said to carry, or zero.
 	Rate fleet.BitRate
+	// Rank is told to a source across a link. It may change during a download.
+	Rank plan.Rank
 }
 
 // FetchOptions says where to get a model, and whom to tell.

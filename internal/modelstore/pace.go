@@ -3,6 +3,7 @@ package modelstore
 import (
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -26,6 +27,20 @@ type Limit struct {
 type Meter struct {
 	mu    sync.Mutex
 	spent time.Duration
+	// bytes counts what they have sent, also under no limit.
+	bytes atomic.Int64
+}
+
+// take returns the streams' rate over the time since it was last called.
+func (m *Meter) take(since time.Duration) fleet.BitRate {
+	return fleet.BitRate(float64(8*m.bytes.Swap(0)) / since.Seconds())
+}
+
+// rescale has the bytes that were sent ahead of one rate paid for at another.
+func (m *Meter) rescale(now time.Duration, from, to fleet.BitRate) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.spent = now + time.Duration(float64(max(0, m.spent-now))*float64(from)/float64(to))
 }
 
 // A stream may run ahead of its rate by one of these, so that a timer that fires late costs nothing.
@@ -50,6 +65,9 @@ func admit(limits []Limit, now time.Duration, n int) (wait time.Duration) {
 		wait = max(wait, l.Meter.spent-ahead-now)
 	}
 	for _, l := range limits {
+		if wait == 0 && l.Meter != nil {
+			l.Meter.bytes.Add(int64(n))
+		}
 		if wait == 0 && l.Rate != 0 {
 			l.Meter.spent = max(l.Meter.spent, now) + time.Duration(float64(8*n)/float64(l.Rate)*float64(time.Second))
 		}

@@ -35,6 +35,8 @@ type call struct {
 	gained atomic.Bool
 	// bbr has requests ask the source to send with BBR.
 	bbr atomic.Bool
+	// rank is the source's latest Rank.
+	rank atomic.Int32
 	// leaving says that no further request is to be made.
 	leaving atomic.Bool
 }
@@ -50,6 +52,9 @@ func (d *download) get(ctx context.Context, c *call, resource string, read func(
 	}
 	if c.bbr.Load() {
 		resource += "&" + rpc.AskBBR
+	}
+	if rank := c.rank.Load(); rank != 0 {
+		resource += fmt.Sprintf("&%s=%d", rankParameter, rank)
 	}
 	err := func() error {
 		req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+c.Addr+PathPrefix+d.model.Digest.String()+resource, nil)

@@ -15,6 +15,8 @@ type Sources struct {
 	Agents []int
 	Nodes  []string
 	HQ     bool
+	// Rank is how urgent the download is, beside those of other plants.
+	Rank plan.Rank
 }
 
 // Sources returns where to get the download. One copy should cross the link, so the agent uses whatever the plant
@@ -32,7 +34,7 @@ func (a *Agent) Sources(now time.Duration) Sources {
 	if mine.Slow {
 		a.stock.fitFrom = now + recovery
 	}
-	s := Sources{HQ: !a.stock.detour}
+	s := Sources{HQ: !a.stock.detour, Rank: a.stock.ranks[mine.Version]}
 	for _, number := range sortedKeys(a.otherAgents) {
 		p := a.otherAgents[number]
 		leads := a.yieldsTo(now, number)

@@ -38,6 +38,7 @@ type stock struct {
 	fitFrom time.Duration
 	// wanted is as of these changes to the agent's memory. loaded says of each track whether it then counted as in use.
 	wanted  []plan.Version
+	ranks   map[plan.Version]plan.Rank
 	loaded  map[fleet.TrackID]bool
 	lacks   []fleet.ModelName
 	changes uint64
@@ -52,7 +53,9 @@ type stock struct {
 type urgency int
 
 const (
-	running urgency = iota
+	// rescue is for a version that a rollback has named, or that is due on a track whose nodes still judge with one that has been stopped.
+	rescue urgency = iota
+	running
 	candidate
 	prefetch
 	fallback
@@ -64,7 +67,18 @@ const (
 
 // parked returns the urgency of a version that has this use for a track which no node has loaded.
 func (u urgency) parked() urgency {
-	return [...]urgency{running: parkedHead, candidate: parkedOffer, prefetch: parkedOffer, fallback: parkedFallback}[u]
+	return [...]urgency{rescue: parkedHead, running: parkedHead, candidate: parkedOffer, prefetch: parkedOffer, fallback: parkedFallback}[u]
+}
+
+func (u urgency) rank() plan.Rank {
+	switch u {
+	case rescue:
+		return plan.ForRollback
+	case running, candidate:
+		return plan.ForNow
+	default:
+		return plan.ForLater
+	}
 }
 
 // listStock works out the versions that belong in the plant's cache, most urgent first, and the names that it lacks.
@@ -79,8 +93,12 @@ func (a *Agent) listStock() {
 			_, asked := needed[model]
 			loaded, ready := asked || !line.Parks(), false
 			a.stock.loaded[id] = loaded
+			stopped := asked && a.judgesWithStopped(line.Line, model)
 			a.listTrack(a.memory.Track(id), needed[model], func(u urgency, v plan.Version) {
 				ready = ready || u == running && a.onDisk(v)
+				if u == running && (stopped || a.memory.Track(id).Place(plan.Release{Version: v}).Stage() == plan.Chosen) {
+					u = rescue
+				}
 				if !loaded {
 					u = u.parked()
 				}
@@ -93,13 +111,27 @@ func (a *Agent) listStock() {
 			}
 		}
 	}
-	seen := map[plan.Version]bool{}
-	a.stock.wanted, a.stock.lacks = []plan.Version{}, sortedKeys(lacks)
-	for _, v := range slices.Concat(lists[:]...) {
-		if !seen[v] {
-			seen[v], a.stock.wanted = true, append(a.stock.wanted, v)
+	a.stock.wanted, a.stock.ranks, a.stock.lacks = []plan.Version{}, map[plan.Version]plan.Rank{}, sortedKeys(lacks)
+	for u, list := range lists {
+		for _, v := range list {
+			if a.stock.ranks[v] == plan.Unranked {
+				a.stock.ranks[v], a.stock.wanted = urgency(u).rank(), append(a.stock.wanted, v)
+			}
 		}
 	}
+}
+
+// judgesWithStopped reports whether a node of the line last said that it serves a version of the name which is withdrawn or suspended.
+func (a *Agent) judgesWithStopped(line fleet.Line, model fleet.ModelName) bool {
+	f := a.memory.Track(model.On(line.ID))
+	return slices.ContainsFunc(line.Nodes, func(listed fleet.Node) bool {
+		n := a.nodes[listed.ID]
+		if n == nil {
+			return false
+		}
+		v := n.said.Report.Track(model).Serving
+		return v != "" && (f.Withdrawn(v) || f.Suspended(v))
+	})
 }
 
 // listTrack names the versions that a track may need. needed has those that its nodes serve, or are trying to.
