@@ -25,6 +25,9 @@ var (
 	GoneDisk = DiskFault{"%file,fsync,fdatasync,pread64,pwrite64,ftruncate,fallocate,getdents64", "delay_enter=3600s"}
 )
 
+// SlowDisk holds up each write of a model's chunk. Syncs succeed.
+var SlowDisk = DiskFault{"pwrite64", "delay_enter=20s"}
+
 // ErrNoTracer means that strace is missing, or that this user may not attach it to the lab's processes.
 var ErrNoTracer = errors.New("disk faults need strace, and the right to trace")
 

@@ -108,51 +108,65 @@ func (n *node) lineMatesServe(j *job, now time.Duration) bool {
 	return j.track.LineMatesServe(now)
 }
 
-// giveUpIfTooSlow gives up a version that was late on the part or has refused it, if the one before it has time for all.
-// It goes whole, since a stand-in for single parts would hide the overload. It needs n.mu, and reports whether it has.
+// giveUpIfTooSlow gives up a version that was late on the part or has refused it. It goes whole, since a stand-in for single
+// parts would hide the overload. It needs n.mu, and reports whether it has.
+//
+// The rule is the same for a candidate and a good version: it has been overloaded for its spell, the version before it would
+// have time, and no missing line mate explains that.
 func (n *node) giveUpIfTooSlow(j *job, late *opinion) bool {
-	now, candidate, known := clock.Now(), late.slot, &n.stream(j.model).speeds
-	w, fallback := candidate.model.Workload(), n.slots[n.duty(j.model).Fallback]
-	var gaveUp bool
-	switch {
-	case j.duty.Baseline == "" && fallback != nil:
-		return n.leaveIfSlowedDown(j, candidate, fallback)
-	case fallback == nil:
-		// A swap would cost the line one more node, so it is not for an overload that a line mate's return may end.
-		gaveUp = w.RelievedAt(n.rules.PerPart(j.duty.Baseline)) && (n.lacksTimeOnAWholeLine(w) || n.lineMatesServe(j, now)) &&
-			known.staysSlow(now, slowSpell) && j.track.TooSlow(now, candidate.version)
-	case !w.RelievedBy(fallback.model.Workload()):
-	case n.lacksTimeOnAWholeLine(w):
-		gaveUp = j.track.TooSlow(now, candidate.version)
-	default:
-		gaveUp = j.track.TooSlowForNow(now, candidate.version)
-	}
-	if !gaveUp {
+	now, slow, known := clock.Now(), late.slot, &n.stream(j.model).speeds
+	w, good := slow.model.Workload(), j.duty.Baseline == ""
+	overloaded, relieved, spell := n.weighSpeed(j, w)
+	if !overloaded {
 		return false
 	}
-	slog.Error("gave up a candidate: "+tooSlow, "version", candidate.version)
-	n.vitals.failed(health.Failure{Version: candidate.version, Words: tooSlow, TooSlow: true})
+	wholeLine := n.lacksTimeOnAWholeLine(w)
+	// A version that can be left at once is, and the line mates are asked afterwards. Any other costs the line a load.
+	if spell > 0 && (!wholeLine && !n.lineMatesServe(j, now) || !known.staysSlow(now, spell)) {
+		relieved = false
+	}
+	if good && known.slowFor(now, slowSpell) && j.track.NeedsFallback(now) {
+		n.step(now)
+	}
+	giveUp := j.track.TooSlow
+	if good {
+		giveUp = j.track.SlowedDown
+	} else if spell == 0 && !wholeLine {
+		giveUp = j.track.TooSlowForNow
+	}
+	if !relieved || !giveUp(now, slow.version) {
+		return false
+	}
+	if good {
+		slog.Error("restarting a good version: "+tooSlow, "version", slow.version, "per_part", w.PerPart)
+		n.counters.Crashes.Add(1)
+		n.vitals.failed(health.Failure{Version: slow.version, TooSlow: true})
+	} else {
+		slog.Error("gave up a candidate: "+tooSlow, "version", slow.version)
+		n.vitals.failed(health.Failure{Version: slow.version, Words: tooSlow, TooSlow: true})
+	}
 	n.step(now)
 	return true
 }
 
-// leaveIfSlowedDown is giveUpIfTooSlow for a good version. The fallback must have judged the line's present frames on the
-// machine as it is now, since it may be unable to read them, or be just as slow.
-func (n *node) leaveIfSlowedDown(j *job, serving, fallback *slot) bool {
-	now, w, known := clock.Now(), serving.model.Workload(), &n.stream(j.model).speeds
-	if !w.Overloads(w.SteadyPerPart) || !n.lacksTimeOnAWholeLine(w) && !n.lineMatesServe(j, now) || !known.staysSlow(now, goodSlowSpell) {
-		return false
+// weighSpeed says whether the serving version is overloaded, whether the one before it would have time, and for how long that
+// must last. The less the node knows of the other, the longer it waits. It needs n.mu.
+func (n *node) weighSpeed(j *job, w runtime.Workload) (overloaded, relieved bool, spell time.Duration) {
+	fallback := n.slots[n.duty(j.model).Fallback]
+	switch {
+	case j.duty.Baseline == "":
+		// The fallback must have judged the line's present frames on the machine as it is now, since it may be unable to read
+		// them, or be just as slow. It gets only some of the parts, so its own rate says nothing.
+		tried := fallback != nil && n.stream(j.model).speeds.fallbackJudged >= pairedParts
+		relieved = tried && w.RelievedBy(runtime.Workload{Rate: w.Rate, PerPart: fallback.model.Workload().PerPart})
+		return w.Overloads(w.SteadyPerPart), relieved, goodSlowSpell
+	case fallback == nil:
+		relieved = w.RelievedAt(n.rules.PerPart(j.duty.Baseline))
+		return relieved, relieved, slowSpell
+	default:
+		relieved = w.RelievedBy(fallback.model.Workload())
+		return relieved, relieved, 0
 	}
-	// The fallback gets only some of the parts, so its own rate says nothing.
-	relieved := known.fallbackJudged >= pairedParts && w.RelievedBy(runtime.Workload{Rate: w.Rate, PerPart: fallback.model.Workload().PerPart})
-	if !relieved || !j.track.SlowedDown(now, serving.version) {
-		return false
-	}
-	slog.Error("restarting a good version: "+tooSlow, "version", serving.version, "per_part", w.PerPart)
-	n.counters.Crashes.Add(1)
-	n.vitals.failed(health.Failure{Version: serving.version, TooSlow: true})
-	n.step(now)
-	return true
 }
 
 // overloadCause is what a node can tell of why it has no time for a part that a candidate was to judge.

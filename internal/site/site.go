@@ -340,7 +340,7 @@ func (s *site) sources() []modelstore.Source {
 	if replicas := s.Config.Replicas; from.HQ {
 		// The leader is the one replica that is known to be up.
 		for i := range replicas {
-			sources = append(sources, modelstore.Source{Addr: replicas[(leader+i)%len(replicas)], Client: s.bulkLink, Far: true, RoundTrip: roundTrip, Rate: rate})
+			sources = append(sources, modelstore.Source{Addr: replicas[(leader+i)%len(replicas)], Client: s.bulkLink, Far: true, RoundTrip: roundTrip, Rate: rate, Rank: from.Rank})
 		}
 	}
 	return sources

@@ -24,6 +24,9 @@ type simModel struct {
 	closed atomic.Bool
 	// crashed is set by a poisonous frame.
 	crashed atomic.Bool
+	// leaks and partsLeft are set by the frames that make it slow down and grow.
+	leaks     atomic.Bool
+	partsLeft atomic.Int64
 	// running gives it one part at a time, as a runner gets them.
 	running *queue
 }
@@ -35,6 +38,10 @@ const (
 	SlowFrame = 1500 * time.Millisecond
 	// HeavyFrame is how much longer it takes over one that starts with H.
 	HeavyFrame = 40 * time.Millisecond
+	// LeakyFrame is how much longer it takes over every image, once it has had one that starts with L.
+	LeakyFrame = 400 * time.Millisecond
+	// GrowsFor is after how many more images it dies, as for want of memory, once it has had one that starts with M.
+	GrowsFor = 20
 )
 
 var errOutsideLab = errors.New("load_kills, judge_crashes and odd_frames are for trying out faults, and only a lab's nodes take them")
@@ -92,12 +99,22 @@ func (m *simModel) Judge(ctx context.Context, part string, frame *Frame) (Result
 // work takes as long as a runner would over an image that starts with this byte, and fails as it would.
 func (m *simModel) work(ctx context.Context, first byte) error {
 	takes := time.Duration(m.JudgeMS) * time.Millisecond
+	if m.leaks.Load() {
+		takes += LeakyFrame
+	}
+	if m.partsLeft.Load() > 0 && m.partsLeft.Add(-1) == 0 {
+		m.crashed.Store(true)
+	}
 	switch {
 	case m.closed.Load() || m.crashed.Load() || m.judgeCrashes:
 		return ErrCrashed
 	case m.oddFrames && first == 'P':
 		m.crashed.Store(true)
 		return fmt.Errorf("%w %w", ErrCrashed, ErrMidPart)
+	case m.oddFrames && first == 'L':
+		m.leaks.Store(true)
+	case m.oddFrames && first == 'M':
+		m.partsLeft.Store(GrowsFor)
 	case m.oddFrames && first == 'H':
 		takes += HeavyFrame
 	case m.oddFrames && first == 'S':

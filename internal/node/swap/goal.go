@@ -84,13 +84,16 @@ func (t *Track) stalled(g goal) health.Cause {
 }
 
 // preloadFor returns the goal of a node that has no newer version to load: a release that a hold keeps from it, for second
-// opinions, or else its newest fallback that does not rest.
+// opinions, or else its newest fallback that does not rest. That comes first while the serving version is too slow.
 func (t *Track) preloadFor(self fleet.Node) goal {
 	c, served := t.lineage(), t.served()
 	usable := func(r plan.Release) bool {
 		return t.isLoaded(r.Version) || slices.Contains(t.stocked, r.Version) && !t.deadly(r.Version)
 	}
 	r := first(append([]plan.Release{c.held(served)}, c.older(served)...), usable)
+	if t.before(t.parts.slowUntil) {
+		r = cmp.Or(first(c.older(served), usable), r)
+	}
 	if self.OneSlot || t.cramped || r.Version == "" || t.before(t.switched+preloadDelay) {
 		return goal{}
 	}

@@ -36,6 +36,8 @@ type parts struct {
 	failing   bool
 	// givenUp is the last version that the node has left in this boot for failing on parts.
 	givenUp plan.Version
+	// slowUntil is for how long the serving version counts as too slow: see NeedsFallback.
+	slowUntil time.Duration
 	// firstFailed is when a run of files that did not decode began.
 	firstFailed time.Duration
 	// sentOn says that the node has failed on a frame since it last sent all its line mates a copy, and nextCopy when it may again.

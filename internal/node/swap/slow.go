@@ -58,6 +58,17 @@ func (t *Track) SlowedDown(now time.Duration, v plan.Version) bool {
 	return true
 }
 
+// slowFor is for how long after it was last too slow a good version keeps its fallback beside it, and no held release.
+const slowFor = 10 * time.Second
+
+// NeedsFallback reports that the serving good version cannot keep up, so that its fallback should be loaded, or stay so.
+// It returns whether a Step is due.
+func (t *Track) NeedsFallback(now time.Duration) bool {
+	had := now < t.parts.slowUntil
+	t.parts.slowUntil = now + slowFor
+	return !had
+}
+
 // weighRespite fails the candidate if every line mate had its share. Otherwise the node tries it again once they have.
 func (t *Track) weighRespite() {
 	r := &t.respite

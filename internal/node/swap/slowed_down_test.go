@@ -3,8 +3,6 @@ package swap
 import (
 	"testing"
 	"time"
-
-	"kestrel/internal/platform/knownissue"
 )
 
 // dutyBesideASlowVersion is that of a node which takes v3 while v1 stands in for v2.
@@ -55,6 +53,17 @@ func TestASlowVersionHasAFallbackToLeaveForUnderAHold(t *testing.T) {
 	s.hold()
 	s.serves("v2")
 	s.wait(preloadDelay)
-	d := s.orders.Duties[""]
-	knownissue.Expect(t, d.Fallback != "" || s.orders.Load.Version == "v1", "the node has the duty %+v, and leaves a slow version only for a loaded fallback", d)
+	s.track().NeedsFallback(s.now)
+	s.step()
+	s.loads("v1")
+	if d := s.orders.Duties[""]; d.Version != "v2" || d.Fallback != "v1" {
+		t.Fatalf("the node has the duty %+v, and leaves a slow version only for a loaded fallback", d)
+	}
+
+	// The held version gives second opinions again once the parts have time.
+	s.wait(slowFor)
+	s.loads("v3")
+	if d := s.orders.Duties[""]; d.Version != "v2" || d.Second != "v3" {
+		t.Errorf("the node has the duty %+v", d)
+	}
 }

@@ -250,9 +250,9 @@ func (t *Track) weighAnswers(g goal, terms terms) bool {
 	// A node that cannot expect its turn drops its mark, so that its line mates may rely on it. A line mate that has loaded the
 	// version may need that, to stay out and score references.
 	yield := c.yields || thin || taken || c.leaving > c.asking && t.proven(r.first)
-	// After a lost node, later line mates that ask too will give way, and may then be the cover that this node lacks.
+	// Beside a lost or untried node, later line mates that ask too will give way, and may then be the cover that this node lacks.
 	// If it gave way as well, all would see cover and ask again at the same moment.
-	outlasts := t.turn.marked && first.lost && !first.running && !first.failed && c.asking > 0 && !c.yields
+	outlasts := t.turn.marked && (first.lost || untried) && !first.running && !first.failed && c.asking > 0 && !c.yields
 	t.turn.missed(t.now, thin, !room && yield && !outlasts)
 	switch {
 	case room:

@@ -120,3 +120,43 @@ func TestOneOfTwoLineMatesThatAlwaysAskAtOnceFollowsALostOne(t *testing.T) {
 		}
 	}
 }
+
+// Each of the two needs the other to stay, since the third has judged no part with the version. Neither does while both claim the turn.
+func TestOneOfTwoLineMatesThatAlwaysAskAtOnceFollowsAnUntriedOne(t *testing.T) {
+	const third, tick = fleet.NodeID("p01/l01/n3"), 10 * time.Millisecond
+	untried := poll.LineMate{ID: self, Serving: true, Version: "v2", Untried: true, Works: []plan.Version{"v1", "v2"}}
+	hq := serving(t, twoSlots)
+	hq.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Nodes = []fleet.Node{{ID: self, OneSlot: true}, {ID: mate, OneSlot: true}, {ID: third, OneSlot: true}}
+	})
+	var pair [2]*script
+	for i, id := range []fleet.NodeID{mate, third} {
+		s := &script{TB: t, now: time.Hour, plan: hq.plan, node: New(time.Hour, id, 1, 2, Memory{})}
+		s.step()
+		s.confirm()
+		s.loads("v1")
+		s.wait(time.Second)
+		s.track().Judged(s.now, "v1", "")
+		s.node.Asked(s.now, untried)
+		s.rollOut("v2")
+		pair[i] = s
+	}
+	for range 5 * time.Second / tick {
+		for _, s := range pair {
+			s.wait(tick)
+			s.confirm()
+		}
+		var answers [2][]poll.LineMate
+		for i, s := range pair {
+			if s.orders.Ask.Nonce != 0 {
+				answers[i] = []poll.LineMate{untried, pair[1-i].node.Asked(s.now, s.orders.Ask.Self)}
+			}
+		}
+		for i, s := range pair {
+			s.node.LineMatesAnswered(s.orders.Ask.Nonce, answers[i])
+		}
+	}
+	if first, second := pair[0].orders, pair[1].orders; first.Load.Version != "v2" || second.Duties[""].Version != "v1" {
+		t.Errorf("the earlier node loads %q, and the later serves %q", first.Load.Version, second.Duties[""].Version)
+	}
+}
