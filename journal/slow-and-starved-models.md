@@ -17,7 +17,7 @@ The version must be overloaded for 10 s, with no line mate missing, while the fa
 
 In the finder's case the model begins to slow 20 s after each load. Over 140 s, 253 of 5,600 parts got no verdict, and the last 2,400 were all in time. One run.
 
-**Left.** A node with one slot has no fallback to compare with, and keeps the slow version. So does a line so calm that late parts never queue. HQ does not yet hold a version that slows down on several lines.
+**Left.** A node with one slot has no fallback to compare with, and keeps the slow version. So does a line so calm that late parts never queue.
 
 ## Two versions that do not fit in memory
 
@@ -54,3 +54,16 @@ We first took the bug to be that the gate counts the stand-in's rejects as the b
 What it did count was the stand-in's lateness, so the candidate was held to the speed of a version that it does not replace. The trial of the fallback under overload plays no part, since it runs only without a candidate.
 
 The cost is unchanged: until the slow version has rested, for up to eight minutes, that node adds nothing to the comparison. Loading it at once would leave a rollback only the slow version. This mend has tests of the rule, and no run on real processes.
+
+## Under a hold
+
+A held version has the fallback's slot, since its second opinions mark parts and decide the hold. Keeping the fallback loaded instead, on all nodes or some, would give those up for a fault that is rare.
+So a node loads its fallback only once its good version has been overloaded for 3 s, when second opinions are paused anyway, and takes the held one back 10 s after the last slow part. That adds a load to the 10 s.
+The known issue's test had no slow version in it, and wanted the fallback loaded all along. It now reports the slowness first, and a test of a whole fleet has the case itself.
+
+## What HQ makes of it
+
+A version that is too slow counts on the node as failed, so HQ treats it like one that crashes: the same cause, alert and stand-in. Status used to say that it "does not load or fit". The node now records which it was.
+HQ holds neither kind by itself. A hold ends on labels, which say nothing of speed, and it would keep the failing version loaded for second opinions.
+
+**Left.** Once one node of a line has been mended, stations send it every part. Its line mate is then no longer overloaded, and stays slow until it is needed.

@@ -82,7 +82,7 @@ A model that had written none of this tested it.
   A line that has lost a node to a first load lets another try only while a third stays. Two that claimed the turn at once saw nobody stay, so both dropped their claims, saw cover, and claimed again.
   Release 5 has the same rule. On real machines it lasts only while the two are within one trip of each other, which we did not see. Now the earlier node keeps its claim.
   A longer pause for the later node would not do, since the rest after a slow round would swallow it. The rules' own simulation missed this, even with a fixed latency.
-  By reading, two nodes can also give way in step while a third has judged no part with the new version. That ends with its first part, and we left it.
+  By reading, two nodes can also give way in step while a third has judged no part with the new version. A test with both asking in the same instant then showed it. The earlier node now keeps its claim there too, as it does after a lost line mate.
 - **Both timing races were the tests' own.** One asked the agents before the plan had reached either, and failed 10 of 20 runs with commands that start in 1 ms. The other failed 9 of 10 in virtual time.
   Each now waits for what it assumed. In the second one's unlucky order, HQ lists the new node a moment after the restore, and a new test keeps that order.
 - **No test was eased.** Of the 129 moved tests, 88 are as in release 5, 40 differ only by new names, and one checks more. Each promise has at least six tests on real processes.

@@ -24,9 +24,8 @@ type Settings struct {
 	// MaxUnavailable is how many nodes of a line may be out for a swap at once.
 	MaxUnavailable int `json:"max_unavailable_per_line"`
 	// UplinkCap is the most model bytes that a replica sends to all plants together. Zero is no limit.
-	// Under it prefetches yield to the canaries, whose plant had a model in 4.2 s, not 8.2, on a full uplink (one run).
-	// It is off because HQ cannot measure its uplink. Set it just under that if all the plants' links together are faster.
-	// See journal/relay-tree.md.
+	// It is off because only a company knows how much of its uplink other traffic needs. The order of downloads does not
+	// depend on it: see journal/first-on-the-uplink.md.
 	UplinkCap BitRate `json:"uplink_cap,omitempty"`
 	// TwoPeople keeps whoever started a rollout from taking it past a gate.
 	// It is off because it would lock out a company with one operator, and its cost in time was not measured.
