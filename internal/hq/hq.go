@@ -132,7 +132,7 @@ func (s *server) serve(ctx context.Context, cfg config.Machine, checkModel Model
 		group.Go(func() error { return serveCompanyPort(ctx, *cfg.Pages, handler) })
 	}
 	group.Go(func() error {
-		return rpc.Serve(ctx, listener, s.identity.ServerTLS(), rpc.ServeTrusted(s.identity, handler))
+		return rpc.Serve(ctx, listener, s.identity.ServerTLS(), rpc.ServeTrunks(rpc.ServeTrusted(s.identity, handler)))
 	})
 	err := group.Wait()
 	if errors.Is(err, errSuperseded) {

@@ -31,6 +31,12 @@ func NewLinkClient(config *tls.Config, proxy *url.URL) *http.Client {
 	transport.ForceAttemptHTTP2 = true
 	// The connection's own limit comes first. That of the pings cannot differ from link to link.
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: linkPing, PingTimeout: timing.Exchange}
+	watchSilence(transport)
+	return &http.Client{Transport: transport}
+}
+
+// watchSilence makes the transport's connections fail once the answer to a ping is overdue.
+func watchSilence(transport *http.Transport) {
 	dial := transport.DialContext
 	transport.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, network, addr)
@@ -39,7 +45,6 @@ func NewLinkClient(config *tls.Config, proxy *url.URL) *http.Client {
 		}
 		return &pingedConn{Conn: conn}, nil
 	}
-	return &http.Client{Transport: transport}
 }
 
 // pingedConn fails a read once the answer to a ping is overdue.

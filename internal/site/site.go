@@ -146,7 +146,7 @@ func newSite(m *host.Machine) (*site, error) {
 	m.Identity.End(plan.Revocations{Tokens: plan.SetOf(memory.RevokedTokens...)})
 	s := &site{
 		Machine: m, booted: clock.Now(),
-		link:     rpc.Compressing(rpc.NewLinkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
+		link:     rpc.NewAgentClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 		bulkLink: rpc.NewFarClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
 	s.announcements.Agent = m.Identity.Name.ID

@@ -43,7 +43,7 @@ type extraAgent struct {
 }
 
 func newExtraAgent(plant *extra, identity *pki.Identity, replicas []string, sparse *atomic.Bool) *extraAgent {
-	link := rpc.Compressing(rpc.NewClient(identity.ClientTLS(pki.HQ), nil))
+	link := rpc.NewAgentClient(identity.ClientTLS(pki.HQ), nil)
 	return &extraAgent{plant: plant, identity: identity, link: link, replicas: replicas, sparse: sparse, news: make(chan struct{}, 1)}
 }
 

@@ -76,7 +76,7 @@ func (t *Tap) Front(agent, replica End) (string, error) {
 		// The agent must see a broken call, as it would without the tap, and not an answer.
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}
-	t.servers.Go(func() { _ = rpc.Serve(t.ctx, listener, asReplica.ServerTLS(), proxy) }) // its end shows as a dead replica
+	t.servers.Go(func() { _ = rpc.Serve(t.ctx, listener, asReplica.ServerTLS(), rpc.ServeTrunks(proxy)) }) // its end shows as a dead replica
 	t.fronts[[2]End{agent, replica}] = listener.Addr().String()
 	return listener.Addr().String(), nil
 }
@@ -121,7 +121,7 @@ func (f *front) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (f *front) forward(r *http.Request) (*http.Response, error) {
-	return f.clients[manner{anonymous: pki.Peer(r.TLS) == pki.Name{}, bulk: r.ProtoMajor == 1}].Transport.RoundTrip(r)
+	return f.clients[manner{anonymous: pki.Peer(r.TLS) == pki.Name{}, bulk: r.ProtoMajor == 1 && !rpc.OnTrunk(r.URL.Path)}].Transport.RoundTrip(r)
 }
 
 // replay gives the replica an old request in place of the agent's, and the agent an old answer in place of the replica's.
