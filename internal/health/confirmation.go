@@ -26,6 +26,9 @@ type Confirmation struct {
 	Starts   []plan.Version                  `json:"starts,omitempty"`
 	StartsOn map[plan.Version][]fleet.LineID `json:"starts_on,omitempty"`
 	Withheld map[plan.Version]Cause          `json:"withheld,omitempty"`
+	// Renews says that this leader reads Renewals, which one of release 5 does not. Unknown has the marks that it has no report for.
+	Renews  bool   `json:"renews,omitempty"`
+	Unknown []Mark `json:"unknown,omitempty"`
 	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
 	Gap time.Duration `json:"gap,omitempty"`
 	// Witnessed has the starts that HQ keeps for the plant. It is nil if the report's Witness has seen them.

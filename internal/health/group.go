@@ -1,14 +1,20 @@
 package health
 
 import (
+	"encoding/binary"
+	"encoding/json"
+	"hash/fnv"
 	"iter"
 	"reflect"
+	"slices"
 
 	"kestrel/internal/fleet"
 )
 
-// Group is the reports of nodes that say the same. Most of a plant's nodes do, and HQ's leader reads a group in a tenth of
-// the time that its reports would take one by one.
+// A node's report crosses the link once, when it has changed, and together with those of the nodes that say the same.
+// From then on only its dates do, as a Renewal.
+
+// Group is the reports of nodes that say the same.
 type Group struct {
 	// Shared lacks the fields in which any two nodes differ. Those are in the lists, each with an entry for every node.
 	Shared     Node           `json:"shared"`
@@ -16,57 +22,149 @@ type Group struct {
 	Boots      []uint64       `json:"boots"`
 	Seqs       []uint64       `json:"seqs"`
 	LoadMillis []int64        `json:"load_ms"`
-	// Beacons and Counted are listed too for nodes with several model names, whose reports are too long to repeat for each
-	// beacon. Release 3 has no such nodes, and would not read these.
+	// An agent of release 5 may give these two in Shared instead.
 	Beacons []Beacon `json:"beacons,omitempty"`
 	Counted []Beacon `json:"counted,omitempty"`
+	// Digest is the agent's hash of Shared. One of release 5 gives none, and so renews nothing.
+	Digest uint64 `json:"digest,omitempty"`
 }
 
-// GroupNodes moves the reports in Nodes to Groups.
-func (r *Report) GroupNodes() {
+// Mark stands for all that one report says, but for its dates. Zero is none.
+type Mark uint64
+
+// Renewal says that some nodes have made the same reports again, with these dates.
+type Renewal struct {
+	Beacon  Beacon `json:"beacon,omitempty"`
+	Counted Beacon `json:"counted,omitempty"`
+	Marks   []Mark `json:"marks"`
+}
+
+// Member is what a node of a group has of its own.
+type Member struct {
+	ID              fleet.NodeID
+	Boot, Seq       uint64
+	LoadMillis      int64
+	Beacon, Counted Beacon
+	Mark            Mark
+}
+
+// Whole returns the member's report.
+func (m Member) Whole(shared *Node) Node {
+	n := *shared
+	n.ID, n.Boot, n.Seq, n.LoadMillis, n.Beacon, n.Counted = m.ID, m.Boot, m.Seq, m.LoadMillis, m.Beacon, m.Counted
+	return n
+}
+
+func memberOf(n *Node) Member {
+	return Member{ID: n.ID, Boot: n.Boot, Seq: n.Seq, LoadMillis: n.LoadMillis, Beacon: n.Beacon, Counted: n.Counted}
+}
+
+func hashOf(text []byte) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write(text) // a hash takes all
+	return hash.Sum64() | 1
+}
+
+func (g *Group) markOf(m Member) Mark {
+	if g.Digest == 0 {
+		return 0
+	}
+	text := make([]byte, 0, 96)
+	for _, number := range [...]uint64{g.Digest, m.Boot, m.Seq, uint64(m.LoadMillis)} {
+		text = binary.BigEndian.AppendUint64(text, number)
+	}
+	return Mark(hashOf(append(text, m.ID...)))
+}
+
+// GroupNodes moves the reports in Nodes to Groups, or to Renewals where HQ has the mark. It returns the marks in Groups.
+// A report that says Cloned goes whole each time, since HQ heeds only a fresh one.
+func (r *Report) GroupNodes(told map[fleet.NodeID]Mark) map[fleet.NodeID]Mark {
+	marks := map[fleet.NodeID]Mark{}
 	for _, n := range r.Nodes {
-		shared := n
-		shared.ID, shared.Boot, shared.Seq, shared.LoadMillis = "", 0, 0, 0
-		if len(n.Tracks) > 0 {
-			shared.Beacon, shared.Counted = 0, 0
+		m, g := memberOf(&n), r.groupOf(Member{}.Whole(&n))
+		if m.Mark = g.markOf(m); m.Mark == told[m.ID] && !n.Cloned {
+			r.renew(m)
+			continue
 		}
-		// The group of a line mate is among the last.
-		i := len(r.Groups) - 1
-		for i >= 0 && (r.Groups[i].Shared.Beacon != shared.Beacon || !reflect.DeepEqual(&r.Groups[i].Shared, &shared)) {
-			i--
-		}
-		if i < 0 {
-			i, r.Groups = len(r.Groups), append(r.Groups, Group{Shared: shared})
-		}
-		g := &r.Groups[i]
-		g.IDs, g.Boots = append(g.IDs, n.ID), append(g.Boots, n.Boot)
-		g.Seqs, g.LoadMillis = append(g.Seqs, n.Seq), append(g.LoadMillis, n.LoadMillis)
-		if len(n.Tracks) > 0 {
-			g.Beacons, g.Counted = append(g.Beacons, n.Beacon), append(g.Counted, n.Counted)
+		marks[m.ID] = m.Mark
+		g.IDs, g.Boots, g.Seqs = append(g.IDs, m.ID), append(g.Boots, m.Boot), append(g.Seqs, m.Seq)
+		g.LoadMillis, g.Beacons, g.Counted = append(g.LoadMillis, m.LoadMillis), append(g.Beacons, m.Beacon), append(g.Counted, m.Counted)
+	}
+	r.Nodes, r.Groups = nil, slices.DeleteFunc(r.Groups, func(g Group) bool { return len(g.IDs) == 0 })
+	return marks
+}
+
+func (r *Report) groupOf(shared Node) *Group {
+	// The group of a line mate is among the last.
+	for i := len(r.Groups) - 1; i >= 0; i-- {
+		if reflect.DeepEqual(&r.Groups[i].Shared, &shared) {
+			return &r.Groups[i]
 		}
 	}
-	r.Nodes = nil
+	text, _ := json.Marshal(&shared) // it has only names and whole numbers
+	r.Groups = append(r.Groups, Group{Shared: shared, Digest: hashOf(text)})
+	return &r.Groups[len(r.Groups)-1]
 }
 
-// AllNodes yields the reports in Nodes and in Groups. The nodes of a group share their lists, which must not be changed.
-func (r *Report) AllNodes() iter.Seq[Node] {
-	return func(yield func(Node) bool) {
+func (r *Report) renew(m Member) {
+	i := slices.IndexFunc(r.Renewals, func(old Renewal) bool { return old.Beacon == m.Beacon && old.Counted == m.Counted })
+	if i < 0 {
+		i, r.Renewals = len(r.Renewals), append(r.Renewals, Renewal{Beacon: m.Beacon, Counted: m.Counted})
+	}
+	r.Renewals[i].Marks = append(r.Renewals[i].Marks, m.Mark)
+}
+
+// Members yields the reports in Nodes and in Groups. Those of a group share one Node, which may be kept but not changed.
+func (r *Report) Members() iter.Seq2[Member, *Node] {
+	return func(yield func(Member, *Node) bool) {
 		for _, n := range r.Nodes {
-			if !yield(n) {
+			if !yield(memberOf(&n), &n) {
 				return
 			}
 		}
-		for _, g := range r.Groups {
-			n := g.Shared
+		for k := range r.Groups {
+			g := &r.Groups[k]
+			shared := new(g.Shared) // whoever keeps it keeps none of the lists
+			m := memberOf(shared)
 			for i := range min(len(g.IDs), len(g.Boots), len(g.Seqs), len(g.LoadMillis)) {
-				n.ID, n.Boot, n.Seq, n.LoadMillis = g.IDs[i], g.Boots[i], g.Seqs[i], g.LoadMillis[i]
+				m.ID, m.Boot, m.Seq, m.LoadMillis = g.IDs[i], g.Boots[i], g.Seqs[i], g.LoadMillis[i]
 				if i < min(len(g.Beacons), len(g.Counted)) {
-					n.Beacon, n.Counted = g.Beacons[i], g.Counted[i]
+					m.Beacon, m.Counted = g.Beacons[i], g.Counted[i]
 				}
-				if !yield(n) {
+				if m.Mark = g.markOf(m); !yield(m, shared) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// AllNodes yields the reports in Nodes and in Groups. The nodes of a group share their lists, which must not be changed.
+func (r *Report) AllNodes() iter.Seq[Node] {
+	return func(yield func(Node) bool) {
+		for m, shared := range r.Members() {
+			if !yield(m.Whole(shared)) {
+				return
+			}
+		}
+	}
+}
+
+// Transcript has every report that has crossed a link, for a reader who checks what was said there.
+type Transcript map[Mark]Node
+
+// Read returns the nodes' reports, and also those that the Renewals stand for.
+func (t Transcript) Read(r *Report) (all []Node) {
+	for m, shared := range r.Members() {
+		t[m.Mark], all = m.Whole(shared), append(all, m.Whole(shared))
+	}
+	for _, renewal := range r.Renewals {
+		for _, mark := range renewal.Marks {
+			if n, known := t[mark]; known {
+				n.Beacon, n.Counted = renewal.Beacon, renewal.Counted
+				all = append(all, n)
+			}
+		}
+	}
+	return all
 }

@@ -22,17 +22,47 @@ func TestGroupsKeepEveryFieldOfEveryNode(t *testing.T) {
 		for i, n := range rapid.SliceOfN(rapid.SampledFrom(kinds), 1, 30).Draw(t, "nodes") {
 			n.ID = fleet.NodeID(fmt.Sprintf("p01/l01/n%02d", i))
 			n.Boot, n.Seq, n.LoadMillis = rapid.Uint64().Draw(t, "boot"), rapid.Uint64().Draw(t, "seq"), rapid.Int64().Draw(t, "load")
-			if len(n.Tracks) > 0 {
-				n.Beacon, n.Counted = Beacon(rapid.Uint64().Draw(t, "beacon")), Beacon(rapid.Uint64().Draw(t, "counted"))
-			}
+			n.Beacon, n.Counted = Beacon(rapid.Uint64().Draw(t, "beacon")), Beacon(rapid.Uint64().Draw(t, "counted"))
 			single.Nodes = append(single.Nodes, n)
 		}
 		grouped := single
-		grouped.GroupNodes()
+		told := grouped.GroupNodes(nil)
 		if len(grouped.Nodes) > 0 || len(grouped.Groups) > len(kinds) {
 			t.Fatalf("%d kinds of report make %d groups, and %d stay single", len(kinds), len(grouped.Groups), len(grouped.Nodes))
 		}
 		if got, want := received(t, grouped), received(t, single); !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %+v, want %+v", got, want)
+		}
+
+		// Some say something else next, under the same number or another. A reader must still get each report as it was made.
+		next, changed := Report{Nodes: slices.Clone(single.Nodes)}, 0
+		for i, n := range next.Nodes {
+			m := memberOf(&n)
+			m.Beacon, m.Counted = Beacon(rapid.Uint64Max(2).Draw(t, "beacon")), Beacon(rapid.Uint64Max(2).Draw(t, "counted"))
+			switch rapid.IntRange(0, 7).Draw(t, "change") {
+			case 0:
+				m.Boot++
+			case 1:
+				m.Seq++
+			case 2:
+				m.LoadMillis++
+			case 3:
+				n.Serving += "x"
+			default:
+				if !n.Cloned {
+					changed--
+				}
+			}
+			next.Nodes[i] = m.Whole(&n)
+			changed++
+		}
+		want, heard := slices.Clone(next.Nodes), Transcript{}
+		heard.Read(&grouped)
+		if whole := next.GroupNodes(told); len(whole) != changed {
+			t.Fatalf("%d reports go whole, want %d", len(whole), changed)
+		}
+		got := heard.Read(&next)
+		if slices.SortFunc(got, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) }); !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %+v, want %+v", got, want)
 		}
 	})

@@ -12,16 +12,19 @@ import (
 // Beacon is a random number from HQ's leader. A report that names one was taken after it was issued. Zero is none.
 type Beacon uint64
 
-// Report is what one site agent tells HQ. Nodes, Groups, Tallies, References and Vitals hold only the entries that have changed
-// since this leader last answered this agent. Read the nodes' reports with AllNodes.
+// Report is what one site agent tells HQ. Nodes, Groups, Renewals, Tallies, References and Vitals hold only the entries that have changed
+// since this leader last answered this agent. Read the nodes' reports with Members.
 type Report struct {
 	Agent      Agent        `json:"agent"`
 	Nodes      []Node       `json:"nodes,omitempty"`
 	Groups     []Group      `json:"groups,omitempty"`
+	Renewals   []Renewal    `json:"renewals,omitempty"`
 	Tallies    []Tally      `json:"tallies,omitempty"`
 	References []References `json:"references,omitempty"`
 	Locals     plan.Locals  `json:"locals,omitempty"`
 	Vitals     []Vitals     `json:"vitals,omitempty"`
+	// NewMisses says that Tallies has missed defects which this leader lacks. They may prove a loss, so it judges them at once.
+	NewMisses bool `json:"new_misses,omitempty"`
 	// Withdrawals has all files that HQ is known to have withdrawn, if one of Locals is Remembered. Release 4 gives none.
 	Withdrawals plan.Withdrawals `json:"withdrawals,omitempty"`
 }

@@ -178,7 +178,7 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	answer.EarlierTotals = earlierTotals
 	answer.Gap = exchangeGap(state)
 	answer.Witnessed = s.hearWitness(t, arrival.Plant, in.Report.Agent.Witness)
-	if len(in.Report.Nodes)+len(in.Report.Groups)+len(in.Report.Tallies) > 0 {
+	if len(in.Report.Nodes)+len(in.Report.Groups)+len(in.Report.Renewals)+len(in.Report.Tallies) > 0 {
 		t.reports++
 		close(t.news)
 		t.news = make(chan struct{})

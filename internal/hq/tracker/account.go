@@ -81,9 +81,10 @@ func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
 		record, enrolled := s.Machines[string(id)]
 		n.recordAt, n.enrolled, n.cloned = s.Seq, enrolled, record.Cloned
 	}
-	row.Node, row.Intent = n.roster, r.intent
+	row.Node, row.Intent = *n.roster, r.intent
 	row.ID = id
-	row.Evidence = account.Evidence{Contact: r.contact(s, p, n.taken, r.now), Report: n.Node}
+	row.Evidence = account.Evidence{Contact: r.contact(s, p, n.taken, r.now), Report: *n.Node}
+	row.Report.ID, row.Report.Boot, row.Report.Seq, row.Report.LoadMillis = n.ID, n.Boot, n.Seq, n.LoadMillis
 	// A report that is too old to be saved as a finding still confirms nothing.
 	row.Cloned = n.Cloned || n.cloned || len(p.clones) > 0 && p.cloned(s, string(id))
 	if n.Unsaved != 0 {
@@ -104,7 +105,7 @@ func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
 	if about := row.Report.About; about != "" && s.Models[about].Version == "" {
 		row.Report.About = ""
 	} else {
-		row.Share(&n.Node)
+		row.Share(n.Node)
 	}
 }
 

@@ -26,11 +26,11 @@ func (t *Tracker) noteClones(s *rollout.State, a Arrival, now time.Duration) {
 			note(agentName(a.Plant, a.Agent))
 		}
 	}
-	for r := range a.Report.AllNodes() {
+	for m, r := range a.Report.Members() {
 		// Even a fresh report may be from before the node was replaced, and must not condemn its new key.
 		_, replaced := s.Revoked[r.ClonedKey]
-		if r.Cloned && !replaced && t.nodes[r.ID] != nil && r.ID.Plant() == a.Plant && t.contact(s, p, t.beacons.date(r.Beacon), now).Fresh() {
-			note(string(r.ID))
+		if r.Cloned && !replaced && t.nodes[m.ID] != nil && m.ID.Plant() == a.Plant && t.contact(s, p, t.beacons.date(m.Beacon), now).Fresh() {
+			note(string(m.ID))
 		}
 	}
 }

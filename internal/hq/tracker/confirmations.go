@@ -64,7 +64,7 @@ func (t *Tracker) heardInMaintenance(s *rollout.State) map[fleet.NodeID]plan.Epo
 	heard := map[fleet.NodeID]plan.Epoch{}
 	for _, n := range t.resting {
 		id := n.roster.ID
-		if epoch := max(n.Epoch, n.Unsaved); s.DeclaredOff(n.roster) && s.ShowsAtWork(id, epoch) {
+		if epoch := max(n.Epoch, n.Unsaved); s.DeclaredOff(*n.roster) && s.ShowsAtWork(id, epoch) {
 			heard[id] = epoch
 		}
 	}

@@ -19,7 +19,7 @@ func (t *Tracker) Opened(now time.Duration) { t.born = now }
 // answerDiverged answers an agent whose plant has a plan that is not in HQ's history. Its nodes' epochs and counts belong
 // to that other history, so they are dropped, and the nodes stay unknown. What is ended passes both ways all the same.
 func (t *Tracker) answerDiverged(s *rollout.State, a Arrival, now time.Duration) health.Confirmation {
-	a.Report.Nodes, a.Report.Groups, a.Report.Tallies, a.Report.References = nil, nil, nil, nil
+	a.Report.Nodes, a.Report.Groups, a.Report.Renewals, a.Report.Tallies, a.Report.References = nil, nil, nil, nil, nil
 	t.take(s, a, now)
 	t.plant(a.Plant).steadySince = now // so far, no node could have been heard
 	if a.Plan != nil {

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -14,13 +15,13 @@ func (t *Tracker) setRoster(roster *fleet.File) {
 		count += len(line.Nodes)
 	}
 	free, nodes := make([]node, count), make(map[fleet.NodeID]*node, count)
-	t.served = map[plan.Version]int{}
+	t.served, t.marked = map[plan.Version]int{}, map[fleet.PlantID]map[health.Mark]*node{}
 	t.byLine, t.resting, t.concerned = map[fleet.LineID][]node{}, nil, map[plan.Version]map[*node]bool{}
 	for line := range roster.Lines(fleet.Everything) {
 		for i, listed := range line.Nodes {
 			n := &free[i]
 			*n = *t.node(listed.ID)
-			n.roster, n.line, nodes[listed.ID] = listed, &line, n
+			n.roster, n.line, nodes[listed.ID] = &line.Nodes[i], &line, n
 			t.index(n)
 			if listed.Maintenance {
 				t.resting = append(t.resting, n)
@@ -43,6 +44,12 @@ func (n *node) concerns(yield func(plan.Version) bool) {
 }
 
 func (t *Tracker) index(n *node) {
+	if plant := n.ID.Plant(); n.mark != 0 {
+		if t.marked[plant] == nil {
+			t.marked[plant] = map[health.Mark]*node{}
+		}
+		t.marked[plant][n.mark] = n
+	}
 	for track := range n.EachTrack {
 		t.served[track.Serving]++
 	}
@@ -55,6 +62,7 @@ func (t *Tracker) index(n *node) {
 }
 
 func (t *Tracker) unindex(n *node) {
+	delete(t.marked[n.ID.Plant()], n.mark)
 	for track := range n.EachTrack {
 		t.served[track.Serving]--
 		if t.served[track.Serving] == 0 {

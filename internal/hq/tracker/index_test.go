@@ -16,7 +16,7 @@ import (
 // CheckIndexes compares the tracker's and the state's indexes with a scan. The scripts call it at each step.
 func (t *Tracker) CheckIndexes(s *rollout.State) error {
 	t.follow(s)
-	scan := Tracker{served: map[plan.Version]int{}, concerned: map[plan.Version]map[*node]bool{}}
+	scan := Tracker{served: map[plan.Version]int{}, concerned: map[plan.Version]map[*node]bool{}, marked: map[fleet.PlantID]map[health.Mark]*node{}}
 	for _, n := range t.nodes {
 		scan.index(n)
 	}

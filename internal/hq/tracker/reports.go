@@ -12,38 +12,6 @@ import (
 	"kestrel/internal/plan"
 )
 
-// node is a node's newest report, through whichever agent it came.
-type node struct {
-	health.Node
-	vitals health.Vitals
-	// taken is a date before the report was taken, and counted one before which all its parts are in the tallies.
-	taken, counted time.Duration
-	// moved is when HQ heard that the node had restarted, or serves something else.
-	moved  time.Duration
-	roster fleet.Node
-	line   *fleet.Line
-	// enrolled and cloned are copied from the machine's record in the state whose Seq is recordAt.
-	recordAt         uint64
-	enrolled, cloned bool
-}
-
-// take keeps the report if it is newer. Within a boot its number tells; across boots only its beacon can.
-func (n *node) take(report *health.Node, taken, counted, now time.Duration) {
-	n.counted = max(n.counted, counted)
-	newer := taken > n.taken || n.taken == never
-	if n.ID != "" && report.Boot == n.Boot && report.Seq != n.Seq {
-		newer = report.Seq > n.Seq
-	}
-	if !newer {
-		return
-	}
-	sameVersion := func(a, b health.Track) bool { return a.Serving == b.Serving }
-	if report.Boot != n.Boot || report.Serving != n.Serving || !slices.EqualFunc(report.Tracks, n.Tracks, sameVersion) {
-		n.moved = now
-	}
-	n.Node, n.taken = *report, max(n.taken, taken)
-}
-
 // plant is what a plant's agents have said of themselves.
 type plant struct {
 	// agents is in order of number.
@@ -64,6 +32,8 @@ type plant struct {
 	clones map[string]plan.KeyID
 	// counted says that this leader has had its tallies.
 	counted bool
+	// changes counts the reports of its nodes that have said something new.
+	changes uint64
 	// steadySince is the date since which the plant's reports have come without a gap.
 	steadySince time.Duration
 	// record is what its agents are told, as of the state whose Seq is recordAt.

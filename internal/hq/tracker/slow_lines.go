@@ -35,7 +35,12 @@ func (t *Tracker) rollbackTime(line fleet.Line, model fleet.ModelName, settings 
 		atOnce++
 		if n.OneSlot && line.CanSwap(n, settings) {
 			swapping++
-			load = max(load, time.Duration(t.node(n.ID).Track(model).LoadMillis)*time.Millisecond)
+			heard := t.node(n.ID)
+			millis := heard.LoadMillis
+			if model != "" {
+				millis = heard.Track(model).LoadMillis
+			}
+			load = max(load, time.Duration(millis)*time.Millisecond)
 		}
 	}
 	if swapping == 0 {

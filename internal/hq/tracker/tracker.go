@@ -38,6 +38,8 @@ type Tracker struct {
 	// byLine has the same nodes in the roster's order, and resting those in maintenance.
 	byLine  map[fleet.LineID][]node
 	resting []*node
+	// marked has them by the marks of their reports.
+	marked map[fleet.PlantID]map[health.Mark]*node
 	// served counts the nodes whose reports show each version at work.
 	served map[plan.Version]int
 	// concerned has the nodes whose reports name a version as the one that they wait for, or have failed on.
@@ -92,7 +94,7 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	}
 	c := health.Confirmation{Tenure: t.tenure, ClockUnix: max(0, a.Wall.Unix())}
 	if roster := s.Planned(a.Plant); roster != nil {
-		t.take(s, a, now)
+		c.Renews, c.Unknown = true, t.take(s, a, now)
 		unheard := s.Unheard(a.Plant, t.plant(a.Plant).unheard)
 		c.Recorded = len(a.Report.Locals) > 0 && len(unheard) == 0
 		// The next step changes such a plant's plan, and the present one may serve the very files that it has rolled back.
@@ -133,25 +135,18 @@ func (t *Tracker) follow(s *rollout.State) {
 	}
 }
 
-func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
+// take returns the marks that it has no report for.
+func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) (unknown []health.Mark) {
 	p := t.plant(a.Plant)
 	t.plants[a.Plant] = p
 	p.take(s, a, t.beacons.date(a.Report.Agent.Beacon), now)
-	own := fleet.Scope(a.Plant)
-	for report := range a.Report.AllNodes() {
-		if n := t.nodes[report.ID]; n != nil && own.Covers(string(report.ID)) {
-			t.keepTakes(s, n, &report)
-			t.unindex(n)
-			n.take(&report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted), now)
-			t.index(n)
-			p.counted = p.counted || n.counted != never
-		}
-	}
+	unknown = t.takeNodes(s, a, now)
 	t.takeVitals(a)
 	t.takeTallies(s, a, now)
 	t.takeReferences(s, a, now)
 	t.takeTotals(s, t.redated(a))
 	t.noteClones(s, a, now)
+	return unknown
 }
 
 // admits reports whether a rollout has reached the plant. An advance can commit long after it was decided, so the required nodes of the
@@ -204,7 +199,7 @@ func (t *Tracker) node(id fleet.NodeID) *node {
 	if n := t.nodes[id]; n != nil {
 		return n
 	}
-	return &node{taken: never, counted: never}
+	return new(unheardNode)
 }
 
 // plant returns what is known of a plant, which may be nothing.

@@ -12,8 +12,8 @@ import (
 func (t *Tracker) takeVitals(a Arrival) {
 	for _, v := range a.Report.Vitals {
 		n := t.nodes[v.ID]
-		if n != nil && v.ID.Plant() == a.Plant && v.Boot == n.Boot && (v.Boot != n.vitals.Boot || v.Seq > n.vitals.Seq) {
-			n.vitals = v
+		if n != nil && v.ID.Plant() == a.Plant && v.Boot == n.Boot && (n.vitals == nil || v.Boot != n.vitals.Boot || v.Seq > n.vitals.Seq) {
+			n.vitals = &v
 		}
 	}
 }
@@ -34,7 +34,7 @@ func (t *Tracker) NodeDetail(s *rollout.State, id fleet.NodeID, now time.Duratio
 		variant, _ := s.Models[detail.Version].Needs.On(line.TagsOf(id))
 		detail.Variant, detail.Runner = variant.Name, s.Runners.NameOf(variant.Bundled)
 	}
-	if n.vitals.Boot == n.Boot {
+	if n.vitals != nil && n.vitals.Boot == n.Boot {
 		detail.Arch = n.vitals.Arch
 		detail.Usage, detail.Failure, detail.RunnerVersion = n.vitals.Usage, n.vitals.Failure, n.vitals.RunnerVersion
 	}

@@ -34,6 +34,8 @@ type Record struct {
 	broken     []traffic.Attempt
 	// labels has those that an agent has acknowledged.
 	labels map[fleet.PlantID][]traffic.Label
+	// transcript has the reports that renewals stand for.
+	transcript health.Transcript
 	// beacons has when each first left HQ.
 	beacons map[health.Beacon]time.Duration
 	leaks   leaks
@@ -106,7 +108,7 @@ func (f *Finding) note(format string, args ...any) {
 func NewRecord() *Record {
 	return &Record{
 		releases: map[plan.Version]Release{}, tracks: map[nodeTrack]*seen{}, runs: map[fleet.LineID][]run{},
-		labels: map[fleet.PlantID][]traffic.Label{}, beacons: map[health.Beacon]time.Duration{},
+		labels: map[fleet.PlantID][]traffic.Label{}, beacons: map[health.Beacon]time.Duration{}, transcript: health.Transcript{},
 	}
 }
 

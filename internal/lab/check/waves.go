@@ -30,7 +30,7 @@ func (r *Record) addMessage(m tap.Message) {
 	case m.ToHQ:
 		var exchange rpc.Exchange
 		err = json.Unmarshal(m.Body, &exchange)
-		for n := range exchange.Report.AllNodes() {
+		for _, n := range r.transcript.Read(&exchange.Report) {
 			r.addReport(m.Time, n)
 		}
 	case strings.HasPrefix(m.Head, "200"):

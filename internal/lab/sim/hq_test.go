@@ -31,6 +31,8 @@ type hq struct {
 	// roll is set while HQ is closed. copies has each plant's copy of the log.
 	roll   *catchup.Roll
 	copies map[fleet.PlantID]*rollout.State
+	// transcript has the reports that renewals stand for.
+	transcript health.Transcript
 	// versions counts the models published.
 	versions int
 }
@@ -202,7 +204,10 @@ func (h *hq) give(a *agent, s *rollout.State) {
 func (h *hq) open(signed *plan.Signed) *plan.Plan { return h.opened[signed] }
 
 func (h *hq) exchange(a *agent, e relay.Exchange) health.Confirmation {
-	for r := range e.Report.AllNodes() {
+	if h.transcript == nil {
+		h.transcript = health.Transcript{}
+	}
+	for _, r := range h.transcript.Read(&e.Report) {
 		a.plant.node(string(r.ID)).witness.reachedHQ(r)
 		h.w.checkClone(r)
 	}

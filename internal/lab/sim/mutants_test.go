@@ -46,7 +46,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, steeringMutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, planEpochMutants, busyPlantMutants, slices.Collect(maps.Keys(scenarioOf))) {
+	for _, m := range slices.Concat(mutants, renewalMutants, steeringMutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, planEpochMutants, busyPlantMutants, slices.Collect(maps.Keys(scenarioOf))) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -38,6 +39,8 @@ type link struct {
 	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
 	revision, delivered uint64
 	tallies             map[health.Key]health.Tally
+	// marks has those of the reports that it has had whole.
+	marks map[fleet.NodeID]health.Mark
 	// references has what this leader knows of each track's reference set.
 	references map[fleet.TrackID]health.References
 	// vitals has what it knows of each node's machine.
@@ -63,6 +66,7 @@ type Exchange struct {
 	number, revision uint64
 	asked            time.Duration
 	counted          map[fleet.NodeID]health.Beacon
+	marks            map[fleet.NodeID]health.Mark
 }
 
 // Begin returns the next exchange. counted dates the tallies, and so must have been read before them.
@@ -97,7 +101,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 			}
 		}
 	}
-	e.Report.GroupNodes()
+	e.marks = e.Report.GroupNodes(a.link.marks)
 	e.Orders = a.suspensions()
 	for _, l := range a.effects() {
 		if a.fitToLeave(l) {
@@ -202,10 +206,11 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		l.vitals = map[fleet.NodeID]health.Vitals{}
 	}
 	if c.Tenure != l.last.Tenure || c.WantPlan && e.Plan == nil && a.memory.Signed != nil {
-		l.delivered, l.counted = 0, nil
+		l.delivered, l.counted, l.marks = 0, nil, nil
 		a.urgent++
 	} else {
 		l.delivered, l.counted = e.revision, e.counted
+		a.noteMarks(e, c)
 		for _, t := range e.Report.Tallies {
 			l.tallies[t.Key] = t
 		}
@@ -228,6 +233,31 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	a.repeatAlarms(c)
 	a.settleOffer(now, e, c)
 	a.takeRecord(c)
+}
+
+// noteMarks keeps the marks of the reports that HQ has had, and has those sent whole that it could not renew: it has
+// another report of that node, or has dropped this one.
+func (a *Agent) noteMarks(e Exchange, c health.Confirmation) {
+	l := &a.link
+	if !c.Renews {
+		l.marks = nil
+		return
+	}
+	if l.marks == nil {
+		l.marks = map[fleet.NodeID]health.Mark{}
+	}
+	maps.Copy(l.marks, e.marks)
+	if len(c.Unknown) == 0 {
+		return
+	}
+	l.revision++
+	a.urgent++
+	for id, mark := range l.marks {
+		if n := a.nodes[id]; n != nil && slices.Contains(c.Unknown, mark) {
+			n.revision = l.revision
+			delete(l.marks, id)
+		}
+	}
 }
 
 // Pace returns the time between exchanges when HQ should hear of something at once, and when nothing has changed.
