@@ -29,7 +29,9 @@ type Confirmation struct {
 	// Renews says that this leader reads Renewals, which one of release 5 does not. Unknown has the marks that it has no report for.
 	Renews  bool   `json:"renews,omitempty"`
 	Unknown []Mark `json:"unknown,omitempty"`
-	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
+	// Rush is the least time that HQ wants between an agent's exchanges. It grows with the number of plants that are changing.
+	Rush time.Duration `json:"rush,omitempty"`
+	// Gap grows with the fleet, and spaces out the counts that have no new miss. An agent of release 5 also takes it for Rush.
 	Gap time.Duration `json:"gap,omitempty"`
 	// Witnessed has the starts that HQ keeps for the plant. It is nil if the report's Witness has seen them.
 	Witnessed *Witnessed `json:"witnessed,omitzero"`

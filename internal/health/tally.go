@@ -145,6 +145,11 @@ type Counts struct {
 	LateSeconds int64 `json:"late_seconds,omitempty"`
 }
 
+// Misses rises with each labelled defect that the candidate has passed and the baseline has not, and with its second look.
+func (c *Counts) Misses() int64 {
+	return c.OnlyIncumbent.Defective + c.OnlyIncumbent.Confirmed + c.Passed.Defective + c.Passed.Confirmed
+}
+
 // Cell counts the parts on which the versions said the same. Verdicts and labels move in batches of their own, so
 // Labelled can be ahead of Judged.
 type Cell struct {

@@ -45,10 +45,10 @@ type tenure struct {
 	name  string
 	term  uint64
 	began time.Duration
-	// urgent asks for a step at once.
-	urgent    chan struct{}
-	witnesses chan health.Witness
-	webhooks  webhook.Dispatcher
+	// urgent asks for a step at once, and misses for one as soon as the leader can afford it.
+	urgent, misses chan struct{}
+	witnesses      chan health.Witness
+	webhooks       webhook.Dispatcher
 	// called says that some agent has reported.
 	called atomic.Bool
 	// savingQuality is held from working out an update of the plants' totals until it is committed. No rollback waits for it.
@@ -58,6 +58,7 @@ type tenure struct {
 	tracker *tracker.Tracker
 	roll    *catchup.Roll
 	serials serials.Heard
+	rush    rush
 	// waiting says what a closed HQ waits for.
 	waiting string
 	// borrowers has those who wait for an agent's copy of the log.
@@ -92,7 +93,8 @@ func (s *server) leading() (*tenure, <-chan struct{}) {
 		s.tenure = nil
 	case s.tenure == nil || s.tenure.ended != changed:
 		s.tenure = &tenure{
-			ended: changed, name: rand.Text()[:8], term: leadership.Term, began: clock.Now(), urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
+			ended: changed, name: rand.Text()[:8], term: leadership.Term, began: clock.Now(), witnesses: make(chan health.Witness, 16),
+			urgent: make(chan struct{}, 1), misses: make(chan struct{}, 1),
 			tracker: newTracker(clock.Now()), news: make(chan struct{}), roll: catchup.NewRoll(), serials: serials.Heard{}, borrowers: map[catchup.Agent]chan rpc.Copy{},
 			listsShown: map[plan.ListID]bool{}, keysTold: map[fleet.PlantID]bool{}, lookTime: map[reflect.Type]time.Duration{},
 		}
@@ -151,16 +153,19 @@ func (s *server) step(ctx context.Context, t *tenure) {
 	}
 	if now := s.machine.current.Load(); s.closed(now) {
 		s.openIfDue(ctx, t, now)
-		t.rest(ctx, now)
+		t.rest(ctx, now, 0)
 		return
 	}
 	var now *committed
+	var took time.Duration
 	decide := func() []rollout.Request {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		now = s.machine.current.Load()
 		t.tracker.SetWall(time.Now(), clock.Now())
-		return t.tracker.Step(now.State, clock.Now())
+		began := clock.Now()
+		defer func() { took = clock.Now() - began }()
+		return t.tracker.Step(now.State, began)
 	}
 	write := func() error {
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
@@ -177,17 +182,26 @@ func (s *server) step(ctx context.Context, t *tenure) {
 		}
 		cancel()
 	}
-	t.rest(ctx, now)
+	t.rest(ctx, now, took)
 }
 
-// rest waits until more may be due.
-func (t *tenure) rest(ctx context.Context, now *committed) {
+// rest waits until more may be due. A large fleet always has new misses, so those wait for some times what the last step took.
+func (t *tenure) rest(ctx context.Context, now *committed, took time.Duration) {
+	const restPerStep = 8
 	clock.Sleep(ctx, stepGap)
-	select {
-	case <-ctx.Done():
-	case <-now.replaced:
-	case <-t.urgent:
-	case <-time.After(stepInterval):
+	var misses <-chan struct{}
+	for rested, over := time.After(restPerStep*took-stepGap), time.After(stepInterval); ; {
+		select {
+		case <-rested:
+			misses = t.misses
+			continue
+		case <-ctx.Done():
+		case <-now.replaced:
+		case <-t.urgent:
+		case <-misses:
+		case <-over:
+		}
+		return
 	}
 }
 

@@ -177,6 +177,10 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	answer.Nonce, answer.WantCopy = in.Nonce, wantCopy
 	answer.EarlierTotals = earlierTotals
 	answer.Gap = exchangeGap(state)
+	answer.Rush = t.rush.gap(agent, len(in.Report.Groups) > 0 || in.Report.NewMisses, clock.Now())
+	if in.Report.NewMisses {
+		nudge(t.misses)
+	}
 	answer.Witnessed = s.hearWitness(t, arrival.Plant, in.Report.Agent.Witness)
 	if len(in.Report.Nodes)+len(in.Report.Groups)+len(in.Report.Renewals)+len(in.Report.Tallies) > 0 {
 		t.reports++

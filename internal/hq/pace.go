@@ -13,8 +13,7 @@ import (
 // After a change, every agent of the fleet wants its plan and reports all its nodes. The leader spreads that work over a
 // time that grows with the fleet. Stop orders and withdrawals never wait.
 
-// exchangeGap returns the least time between an agent's exchanges: 50 ms with 24 plants, and 2.2 s with 240.
-// Agents wait three seconds at most, whatever it is.
+// exchangeGap returns the Gap of a confirmation: 50 ms with 24 plants, and 2.2 s with 240.
 func exchangeGap(state *rollout.State) time.Duration {
 	const perPlant, freePlants = 10 * time.Millisecond, 19
 	return perPlant * time.Duration(max(0, len(state.Fleet.Plants)-freePlants))
@@ -22,7 +21,7 @@ func exchangeGap(state *rollout.State) time.Duration {
 
 // awaitBatch gathers exchanges, so that many share one round of Raft's messages.
 func awaitBatch(ctx context.Context, state *rollout.State) {
-	const batchesPerGap, longest = 32, 50 * time.Millisecond
+	const batchesPerGap, longest = 32, 25 * time.Millisecond
 	if period := min(exchangeGap(state)/batchesPerGap, longest); period > 0 {
 		clock.Sleep(ctx, period-clock.Now()%period)
 	}

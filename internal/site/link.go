@@ -109,6 +109,9 @@ func (s *site) nextAsking(ctx context.Context) (asking relay.Asking) {
 
 // exchange reports to HQ at once when something has changed, and otherwise at the rules' pace.
 func (s *site) exchange(ctx context.Context) {
+	var totals sync.WaitGroup
+	defer totals.Wait()
+	totals.Go(func() { s.ledger.Told.Published.Follow(ctx, s.noteTotals) })
 	cutOff, _ := s.cutOff.Get()
 	failing := !cutOff.IsZero()
 	// An agent that starts during a silence has yet to log its cause.
@@ -146,6 +149,12 @@ func (s *site) exchange(ctx context.Context) {
 	}
 }
 
+// noteTotals lets the rules see whether the ledger's new totals are worth an exchange at once.
+func (s *site) noteTotals(context.Context, uint64) {
+	tallies := s.ledger.Tallies()
+	s.update(func(time.Duration) { s.rules.NoteTallies(tallies) })
+}
+
 // linkState words the outcome of an exchange. HQ refuses a revoked key in the handshake, where TLS gives no cause, and
 // crypto/tls exports no error for that alert.
 func linkState(err error) string {
@@ -160,10 +169,7 @@ func linkState(err error) string {
 
 // exchangeOutOfTurn tells HQ that every node has the plan, without waiting for the exchange that is under way.
 func (s *site) exchangeOutOfTurn(ctx context.Context, complete plan.Epoch) {
-	s.mu.Lock()
-	delay := s.rules.OutOfTurnDelay()
-	s.mu.Unlock()
-	if complete != 0 && (delay == 0 || clock.Sleep(ctx, delay)) {
+	if complete != 0 {
 		_ = s.exchangeOnce(ctx) // the next in turn says the same
 	}
 }

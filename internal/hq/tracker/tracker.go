@@ -146,6 +146,9 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) (unknown 
 	t.takeReferences(s, a, now)
 	t.takeTotals(s, t.redated(a))
 	t.noteClones(s, a, now)
+	if a.Report.NewMisses {
+		t.hurry(a)
+	}
 	return unknown
 }
 

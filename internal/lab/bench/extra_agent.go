@@ -164,7 +164,7 @@ func (a *extraAgent) report(ctx context.Context) {
 			continue
 		}
 		if nodes.sparse {
-			answer.Gap = 0
+			answer.Gap, answer.Rush = 0, 0
 		}
 		rules.Confirmed(clock.Now(), e, answer)
 		last = answer
@@ -177,7 +177,7 @@ func (a *extraAgent) report(ctx context.Context) {
 		for inTurn = true; a.awaitPlan(ctx, due); {
 			hear(clock.Now())
 			due = min(due, turn+gap)
-			if early := clock.Now() + rules.OutOfTurnDelay(); rules.Complete() != 0 && early < due {
+			if early := clock.Now(); rules.Complete() != 0 && early < due {
 				due, inTurn = early, false
 			}
 		}

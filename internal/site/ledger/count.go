@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/site/ledger/join"
@@ -100,6 +101,9 @@ func (l *Ledger) count(c join.Change) {
 	l.state.line(c.Line).noteDispute(c, l.state.Age)
 	if before != after {
 		l.evidence.update(c.Model, before, after)
+		if after.Label != gate.Unlabelled {
+			l.Told.Labelled()
+		}
 	}
 }
 

@@ -290,6 +290,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	wg.Go(func() { everyTick(ctx, l.check) })
 	wg.Go(func() { everyTick(ctx, func() { l.refill(ctx) }) })
 	wg.Go(func() { everyTick(ctx, func() { l.recount(ctx) }) })
+	wg.Go(func() { publishAfterLabels(ctx, l) })
 	wg.Go(func() { l.keepSealing(ctx) })
 	wg.Go(func() { l.scrub(ctx) })
 	wg.Go(func() { everyTick(ctx, func() { l.mendRecalls(ctx) }) })

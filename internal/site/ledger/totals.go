@@ -174,6 +174,7 @@ func (l *Ledger) saveTotals(t *totals) (err error) {
 	}
 	l.Told.Reached(t.Serial)
 	l.totals.Store(t) // a full disk must not hide a loss from HQ
+	l.Told.Published.Set(t.Serial)
 	return err
 }
 

@@ -34,19 +34,16 @@ func TestAPlanIsCompleteOnceEveryNodeAtWorkHasSavedIt(t *testing.T) {
 		complete(epoch)
 	}
 
-	// A large fleet's plants wait for their turn.
-	a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Epoch: 2, Gap: time.Second})
+	// While many plants change, they wait for their turn.
+	a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Epoch: 2, Rush: time.Second})
 	complete(0)
 
-	// Only a rollback that HQ has yet to hear confirmed does not, and even that is spread out.
+	// Only a rollback that HQ has yet to hear confirmed does not.
 	a.Take(0, &plan.Plan{Epoch: 3, Lines: []plan.Line{{Line: roster}}, Withdrawn: []plan.Version{"v2"}}, &plan.Signed{})
 	saved("p01/l01/n1", 3)
 	saved("p01/l01/n2", 3)
-	a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Epoch: 3, Gap: time.Second, Record: &health.Record{Open: []plan.Version{"v2"}}})
+	a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Epoch: 3, Rush: time.Second, Record: &health.Record{Open: []plan.Version{"v2"}}})
 	complete(3)
-	if delay := a.OutOfTurnDelay(); delay <= 0 || delay >= time.Second/4 {
-		t.Errorf("the exchange waits for %v", delay)
-	}
-	a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Epoch: 3, Gap: time.Second, Record: &health.Record{}})
+	a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Epoch: 3, Rush: time.Second, Record: &health.Record{}})
 	complete(0)
 }

@@ -76,7 +76,9 @@ type Exchange struct {
 func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon, tallies []health.Tally) Exchange {
 	a.link.begun++
 	e := Exchange{number: a.link.begun, revision: a.link.revision, asked: now, counted: a.link.counted, WantTerms: a.offer.plan != nil}
-	if changed := a.link.changedTallies(tallies); a.countsDue(now, len(changed)) {
+	changed := a.link.changedTallies(tallies)
+	e.Report.NewMisses = a.link.hasNewMisses(changed)
+	if e.Report.NewMisses || a.countsDue(now, len(changed)) {
 		e.counted, e.Report.Tallies = counted, changed
 	}
 	if a.link.last.WantPlan {
@@ -275,26 +277,19 @@ func (a *Agent) Pace() (gap, pace time.Duration) {
 		pace = closedPace
 	}
 	longest := min(restPace, a.settings().HealthMaxAge/8)
-	gap = min(max(leastGap, a.link.last.Gap), longest)
+	gap = min(max(leastGap, a.link.last.Rush), longest)
 	return gap, min(max(pace, gap), longest)
 }
 
 // Complete returns the plan's epoch once every node has saved it, and otherwise zero. Whoever waits for a rollback
-// waits for that news, so it is worth one exchange out of turn. In a fleet so large that HQ has asked for a longer gap, it
-// is only while HQ lacks the plant's confirmation of a rollback.
+// waits for that news, so it is worth one exchange out of turn. While so many plants change that HQ has asked for a longer gap,
+// it is only while HQ lacks the plant's confirmation of a rollback.
 func (a *Agent) Complete() plan.Epoch {
 	p := a.memory.Plan
-	if p == nil || a.copies.lacking > 0 || a.link.last.Gap > leastGap && len(p.Withdrawn) <= len(a.link.finished) {
+	if p == nil || a.copies.lacking > 0 || a.link.last.Rush > leastGap && len(p.Withdrawn) <= len(a.link.finished) {
 		return 0
 	}
 	return p.Epoch
-}
-
-// OutOfTurnDelay returns how long such an exchange waits, so that those of a large fleet do not arrive together.
-func (a *Agent) OutOfTurnDelay() time.Duration {
-	const shareOfGap = 5
-	spread := max(0, a.link.last.Gap-leastGap) / shareOfGap
-	return time.Duration(a.boot % uint64(spread+1))
 }
 
 // Current reports whether the plan in force is the one that HQ last called current.

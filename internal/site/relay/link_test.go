@@ -74,7 +74,7 @@ func TestASmallFleetsCountsNeverWait(t *testing.T) {
 }
 
 func TestNoGapMakesAnAgentSlowerThanAtRest(t *testing.T) {
-	if gap, pace := reporting(1, health.Confirmation{Tenure: 1, Gap: time.Hour}).Pace(); gap != restPace || pace != restPace {
+	if gap, pace := reporting(1, health.Confirmation{Tenure: 1, Gap: time.Hour, Rush: time.Hour}).Pace(); gap != restPace || pace != restPace {
 		t.Errorf("the gap is %v and the pace %v", gap, pace)
 	}
 }
@@ -111,5 +111,57 @@ func TestAnOutcomeThatTheLeaderMayLackNeverWaits(t *testing.T) {
 	got = append(got, send(health.ReferencesDoubt, true), send(health.ReferencesDoubt, true))
 	if want := []int{25, 0, 25, 25, 0, 25}; !slices.Equal(got, want) {
 		t.Errorf("the exchanges had %v entries, want %v", got, want)
+	}
+}
+
+func TestANewMissWaitsForNoTurn(t *testing.T) {
+	answer := health.Confirmation{Tenure: 1, Gap: 10 * time.Second}
+	a, now, counted := reporting(1, answer), time.Minute, map[fleet.NodeID]health.Beacon{}
+	tally := health.Tally{Key: health.Key{Scope: "p01"}}
+	a.Confirmed(now, a.Begin(now, counted, []health.Tally{tally}), answer)
+	for i, cell := range []*health.Cell{&tally.Counts.Both, &tally.Counts.OnlyIncumbent, &tally.Counts.OnlyCandidate} {
+		cell.Defective++
+		_, before := a.News()
+		a.NoteTallies([]health.Tally{tally})
+		_, after := a.News()
+		e := a.Begin(now, counted, []health.Tally{tally})
+		if miss := i == 1; (after != before) != miss || e.Report.NewMisses != miss || (len(e.Report.Tallies) > 0) != miss {
+			t.Errorf("a defect in cell %d is urgent: %t, and sends %+v", i, after != before, e.Report)
+		}
+		a.Confirmed(now, e, answer)
+	}
+}
+
+func TestAReportGoesWholeOnlyWhileHQLacksIt(t *testing.T) {
+	answer := health.Confirmation{Tenure: 1, Renews: true}
+	a := reporting(1, answer)
+	var last Exchange
+	send := func(seq uint64) string {
+		a.Hear(0, poll.Poll{Statement: poll.Statement{Report: health.Node{ID: onlyNode, Boot: 1, Seq: seq}}})
+		last = a.Begin(0, nil, nil)
+		return fmt.Sprint(len(last.Report.Groups), len(last.Report.Renewals))
+	}
+	for i, step := range []struct {
+		seq    uint64
+		whole  bool
+		answer func()
+	}{
+		{1, true, nil}, // the answer is lost
+		{1, true, func() {}},
+		{1, false, func() {}},
+		{2, true, func() {}},
+		{2, false, func() { answer.Unknown = last.Report.Renewals[0].Marks }},
+		{2, true, func() { answer.Unknown = nil }},
+		{2, false, func() { answer.Tenure++ }},
+		{2, true, func() { answer.Renews = false }}, // a leader of release 5
+		{2, true, func() {}},
+	} {
+		if got := send(step.seq); got != map[bool]string{true: "1 0", false: "0 1"}[step.whole] {
+			t.Fatalf("exchange %d has these numbers of groups and renewals: %s", i, got)
+		}
+		if step.answer != nil {
+			step.answer()
+			a.Confirmed(0, last, answer)
+		}
 	}
 }

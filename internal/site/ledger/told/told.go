@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/platform/watch"
 )
 
 const (
@@ -38,6 +39,11 @@ const (
 
 // Receipts is what one start of an agent has heard. Times are readings of one steady clock.
 type Receipts struct {
+	// Due has a word once labels have been counted that may make a new total.
+	Due chan struct{}
+	// Published is the number of the record whose totals can be read.
+	Published watch.Value[uint64]
+
 	mu sync.Mutex
 	// loaded is the record's serial number at the start, and serial the highest since, here or in a receipt.
 	loaded, serial uint64
@@ -55,7 +61,17 @@ type Receipts struct {
 
 // New takes the serial number of the record on the disk. It is zero for one of a release that kept none.
 func New(loaded uint64) *Receipts {
-	return &Receipts{loaded: loaded, serial: loaded, nodes: map[fleet.NodeID]bool{}, copied: never, answered: never, unknownUntil: never}
+	return &Receipts{
+		Due: make(chan struct{}, 1), loaded: loaded, serial: loaded, nodes: map[fleet.NodeID]bool{}, copied: never, answered: never, unknownUntil: never,
+	}
+}
+
+// Labelled notes that a label has been counted.
+func (r *Receipts) Labelled() {
+	select {
+	case r.Due <- struct{}{}:
+	default:
+	}
 }
 
 // Serial returns the number for HQ. Call it after the totals have been read.
