@@ -69,7 +69,12 @@ type NodeStatus struct {
 	// Models is set on a line with several model names. It has the version that the node serves under each that is loaded.
 	// The fields above are then those of the name that most needs attention.
 	Models map[string]plan.Version `json:"models,omitzero"`
+	// Alike is how many of the line's next nodes the row also stands for. Only the leader's own pages and metrics get such rows.
+	Alike int `json:"-"`
 }
+
+// Count returns the number of nodes that the row stands for.
+func (n NodeStatus) Count() int { return 1 + n.Alike }
 
 // LineStatus is one line.
 type LineStatus struct {

@@ -48,7 +48,7 @@ func noSuchCall(w http.ResponseWriter, r *http.Request) {
 // ownStatus is the Status of web.Replica. The visitor's token has just been checked, with a majority behind it.
 func (s *server) ownStatus(ctx context.Context) (api.Status, bool) {
 	view, err := lookNow(ctx, s, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.FleetView, error) {
-		return t.Status(state, fleet.Everything, now)
+		return t.Summary(state, now), nil
 	})
 	s.explainNewcomers(view.Plants)
 	return api.Status{FleetView: view, HQ: s.ownView()}, err == nil

@@ -44,7 +44,7 @@ func (p *Palette) Choices(nodes []api.NodeStatus, planned map[plan.Version]plan.
 			if p.looks[v].Meaning == rolledBack {
 				lingering[v] = true
 			} else {
-				counts[v]++
+				counts[v] += n.Count()
 			}
 		}
 	}

@@ -74,12 +74,11 @@ func Headline(a api.Account, palette *Palette) words.Note {
 		if words.Resting(n) {
 			continue
 		}
-		working++
-		versions := n.Versions()
-		switch i := slices.IndexFunc(versions, func(v plan.Version) bool { return palette.looks[v].Meaning == rolledBack }); {
-		case n.State != health.Unknown && i >= 0:
-			withdrawn[versions[i]] = true
-			exposed++
+		working += n.Count()
+		switch v := palette.drawnVersion(n); {
+		case n.State != health.Unknown && palette.looks[v].Meaning == rolledBack && (n.Models == nil || slices.Contains(n.Versions(), v)):
+			withdrawn[v] = true
+			exposed += n.Count()
 		case n.Awaited:
 			awaited++
 		case words.NodeTone(n) == words.Alarm:

@@ -101,7 +101,7 @@ func (p *Palette) Legend(nodes []api.NodeStatus) (legend []Key) {
 		if _, listed := places[l]; !listed {
 			places[l], legend = len(legend), append(legend, Key{Marks: marks, Name: l.name, Meaning: l.meaning})
 		}
-		legend[places[l]].Nodes++
+		legend[places[l]].Nodes += n.Count()
 	}
 	serving := words.TakeCensus(nodes).Versions
 	slices.SortFunc(legend, func(a, b Key) int {
@@ -234,28 +234,36 @@ type Picture struct {
 func (p *Palette) Picture(nodes []api.NodeStatus, cells int) Picture {
 	const pitch, gap, rowHeight = 10, 6, 13
 	picture := Picture{Width: cells * pitch}
-	paths := map[Mark]*strings.Builder{}
+	paths := map[Mark][]byte{}
 	x, y := 0, 0
 	ids, lines := words.GroupNodes(nodes, lineOf)
 	for _, id := range ids {
-		for i, n := range lines[id] {
-			if x > 0 && (x+pitch > picture.Width || i == 0 && x+pitch*len(lines[id]) > picture.Width) {
-				x, y = 0, y+rowHeight
-			}
+		length := 0
+		for _, n := range lines[id] {
+			length += pitch * n.Count()
+		}
+		for _, n := range lines[id] {
 			marks, _ := p.look(n)
-			for _, mark := range marks {
-				if paths[mark] == nil {
-					paths[mark], picture.Paths = &strings.Builder{}, append(picture.Paths, mark)
+			for range n.Count() {
+				// A line that does not fit begins a new row.
+				if x > 0 && x+length > picture.Width {
+					x, y = 0, y+rowHeight
 				}
-				paths[mark].WriteString("M" + strconv.Itoa(x+1) + " " + strconv.Itoa(y+1) + mark.Shape)
+				for _, mark := range marks {
+					if _, drawn := paths[mark]; !drawn {
+						picture.Paths = append(picture.Paths, mark)
+					}
+					path := strconv.AppendInt(append(paths[mark], 'M'), int64(x+1), 10)
+					paths[mark] = append(strconv.AppendInt(append(path, ' '), int64(y+1), 10), mark.Shape...)
+				}
+				x, length = x+pitch, pitch
 			}
-			x += pitch
 		}
 		x += gap
 	}
 	picture.Height = y + pitch
 	for i, mark := range picture.Paths {
-		picture.Paths[i].Shape = paths[mark].String()
+		picture.Paths[i].Shape = string(paths[mark])
 	}
 	// Shadows lie on top of other marks.
 	slices.SortStableFunc(picture.Paths, func(a, b Mark) int { return strings.Count(a.Class, " ") - strings.Count(b.Class, " ") })

@@ -46,7 +46,7 @@ type Fleet struct {
 // Take takes the views. It is apart from Out.Fleet so that the tracker is not locked while samples are made.
 func Take(t *tracker.Tracker, s *rollout.State, now time.Duration, wall time.Time) Fleet {
 	f := Fleet{state: s, wall: wall}
-	f.view, _ = t.Status(s, fleet.Everything, now) // only a narrower scope can be refused
+	f.view = t.Summary(s, now)
 	for _, r := range s.Active() {
 		if e, err := t.Explain(s, r.Version, now); err == nil {
 			f.active = append(f.active, e)
@@ -174,7 +174,7 @@ func (t *plantTally) add(n api.NodeStatus) {
 		t.states[notBuilt]++
 		return
 	}
-	t.states[n.State]++
+	t.states[n.State] += n.Count()
 	if n.Cause != "" {
 		t.causes[n.Cause]++
 	}

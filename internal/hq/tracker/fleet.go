@@ -21,16 +21,32 @@ const notableSkew = 10 * time.Second
 
 // Status returns the view of a scope. Rollouts and rollbacks are shown whole, whatever the scope.
 func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration) (api.FleetView, error) {
-	return t.status(s, scope, false, now)
+	return t.status(s, scope, everyRow, now)
 }
 
 // BriefStatus is Status without the rows that say no more than the totals: those of nodes that are current and serve, of
 // lines with no alarm, and of deliveries that are complete.
 func (t *Tracker) BriefStatus(s *rollout.State, scope fleet.Scope, now time.Duration) (api.FleetView, error) {
-	return t.status(s, scope, true, now)
+	return t.status(s, scope, briefly, now)
 }
 
-func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now time.Duration) (api.FleetView, error) {
+// Summary is the Status of the whole fleet, with one row for each run of alike nodes on a line where all is well.
+// Such rows have no age, and such lines only their state.
+func (t *Tracker) Summary(s *rollout.State, now time.Duration) api.FleetView {
+	view, _ := t.status(s, fleet.Everything, folded, now) // only a narrower scope can be refused
+	return view
+}
+
+// detail says which rows a status has.
+type detail int
+
+const (
+	everyRow detail = iota
+	briefly
+	folded
+)
+
+func (t *Tracker) status(s *rollout.State, scope fleet.Scope, rows detail, now time.Duration) (api.FleetView, error) {
 	t.follow(s)
 	scope = cmp.Or(scope, fleet.Everything)
 	within, err := shown(s, scope)
@@ -39,7 +55,10 @@ func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now ti
 	}
 	view := api.FleetView{Epoch: s.Epoch, Freeze: s.Frozen(), Rollouts: t.rollouts(s, now), Rollbacks: t.rollbacks(s, now), Plants: []api.PlantStatus{}}
 	view.Nodes, view.Builds = []api.NodeStatus{}, map[string]int{}
-	if scope == fleet.Everything && !brief {
+	summed := scope == fleet.Everything && rows != everyRow
+	if rows == folded {
+		view.Nodes, view.Lines = slices.Grow(view.Nodes, len(within)), slices.Grow(view.Lines, len(within))
+	} else if scope == fleet.Everything && rows == everyRow {
 		view.Nodes, view.Lines = slices.Grow(view.Nodes, len(t.nodes)), slices.Grow(view.Lines, len(within))
 	}
 	unwatched, marking := blindSpots{}, blindSpots{}
@@ -49,19 +68,20 @@ func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now ti
 			continue
 		}
 		plant, nodesBefore, linesBefore := t.plantStatus(s, p, now), len(view.Nodes), len(view.Lines)
+		if summed {
+			t.addSums(&view, &plant, s, &p, &row, rows == folded, now)
+		}
 		for _, line := range p.Lines {
-			if part := within[line.ID]; part != "" {
+			if !summed && within[line.ID] != "" {
 				row = t.lineIn(row, s, line, now)
-				t.addLine(&view, &plant, s, row, part)
-				for _, track := range row.Loaded() {
-					if t.uses(line, track.Model) {
-						unwatched.add(t.blindSpot(s, &p, &track), line.ID)
-						marking.add(uncapped(&track), line.ID)
-					}
-				}
+				t.addLine(&view, &plant, s, row, within[line.ID])
+				t.eachBlindSpot(s, &p, line, &row, func(blind, uncapped blindSpot) {
+					unwatched.add(blind, line.ID)
+					marking.add(uncapped, line.ID)
+				})
 			}
 		}
-		if brief {
+		if rows == briefly {
 			view.Nodes = view.Nodes[:nodesBefore+len(slices.DeleteFunc(view.Nodes[nodesBefore:], unremarkable))]
 			view.Lines = view.Lines[:linesBefore+len(slices.DeleteFunc(view.Lines[linesBefore:], func(l api.LineStatus) bool { return !l.Alarming() }))]
 			plant.Deliveries = slices.DeleteFunc(plant.Deliveries, func(d api.Delivery) bool { return d.Trouble == "" && d.Have == d.Size && d.OnDisk == d.Nodes })
@@ -76,8 +96,21 @@ func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now ti
 	view.Mark, view.SecondKeys = s.Point().Mark, s.Rivalries(scope)
 	view.Unlisted, view.Unwatched = t.unlisted(s, scope, now), unwatched.view(s.Fleet)
 	view.Uncapped = marking.view(s.Fleet)
+	if summed {
+		view.Unwatched, view.Uncapped = t.sums.unwatched.finish(s.Fleet), t.sums.uncapped.finish(s.Fleet)
+	}
 	view.Holds = t.holds(s, within, now)
 	return view, nil
+}
+
+// eachBlindSpot says, for each name that the line uses, why nothing watches it and why its marks have no cap.
+func (t *Tracker) eachBlindSpot(s *rollout.State, p *fleet.Plant, line fleet.Line, row *account.Line, each func(unwatched, uncapped blindSpot)) {
+	tracks := row.Loaded()
+	for i := range tracks {
+		if t.uses(line, tracks[i].Model) {
+			each(t.blindSpot(s, p, &tracks[i]), uncapped(&tracks[i]))
+		}
+	}
 }
 
 // addPlant adds the plant's row, and what its agents say.
@@ -128,7 +161,7 @@ func (t *Tracker) addLine(view *api.FleetView, plant *api.PlantStatus, s *rollou
 	}
 	refusal := ""
 	for _, node := range view.Nodes[before:] {
-		addNode(&plant.Totals, node)
+		addNode(&plant.Totals, &node)
 		if node.State == health.Refused && refusal == "" {
 			refusal = fmt.Sprintf("%s %s", node.ID, node.Reason)
 		}
@@ -150,24 +183,24 @@ func (t *Tracker) addLine(view *api.FleetView, plant *api.PlantStatus, s *rollou
 	}
 }
 
-func addNode(c *api.Totals, n api.NodeStatus) {
-	c.Nodes++
+func addNode(c *api.Totals, n *api.NodeStatus) {
+	c.Nodes += n.Count()
 	switch n.State {
 	case health.Current:
-		c.Current++
+		c.Current += n.Count()
 	case health.Pending:
-		c.Pending++
+		c.Pending += n.Count()
 	case health.Refused:
-		c.Refused++
+		c.Refused += n.Count()
 	case health.Unknown:
-		c.Unknown++
+		c.Unknown += n.Count()
 		return
 	}
 	for v := range n.EachVersion {
 		if c.Serving == nil {
 			c.Serving = map[plan.Version]int{}
 		}
-		c.Serving[v]++
+		c.Serving[v] += n.Count()
 	}
 }
 
@@ -307,19 +340,7 @@ func (t *Tracker) delivery(s *rollout.State, r *rollout.Rollout, roster fleet.Pl
 			}
 		}
 	}
-	for _, line := range roster.Lines {
-		if place, ok := s.Targets[r.Version].Lines[line.ID]; !ok || place.Parked() {
-			continue
-		}
-		for _, n := range line.Nodes {
-			if rollout.LeftOut(line, n, s.Fleet.Settings, false) != "" {
-				continue
-			}
-			d.Nodes++
-			if slices.Contains(t.node(n.ID).OnDisk, r.Version) {
-				d.OnDisk++
-			}
-		}
-	}
+	stored := t.stored(s, r, roster)
+	d.Nodes, d.OnDisk = stored.nodes, stored.onDisk
 	return d
 }

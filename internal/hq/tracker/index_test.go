@@ -1,10 +1,13 @@
 package tracker
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -46,6 +49,33 @@ func (t *Tracker) CheckIndexes(s *rollout.State) error {
 				}
 			}
 		}
+	}
+	return t.CheckSums(s, t.stepped)
+}
+
+// CheckSums compares the views that go by kept sums with one that works every row out.
+func (t *Tracker) CheckSums(s *rollout.State, now time.Duration) error {
+	summary := t.Summary(s, now)
+	for _, p := range t.plants {
+		p.stored = storedCounts{}
+	}
+	whole, _ := t.Status(s, fleet.Everything, now)
+	var nodes []api.NodeStatus
+	for _, n := range summary.Nodes {
+		for range n.Count() {
+			if len(nodes) < len(whole.Nodes) && n.State == health.Current && n.ID.Line() == whole.Nodes[len(nodes)].ID.Line() {
+				n.ID, n.Age, n.Alike = whole.Nodes[len(nodes)].ID, whole.Nodes[len(nodes)].Age, 0
+			}
+			nodes = append(nodes, n)
+		}
+	}
+	if !slices.EqualFunc(summary.Lines, whole.Lines, func(a, b api.LineStatus) bool { return a.ID == b.ID && a.State == b.State && a.Reason == b.Reason }) {
+		return fmt.Errorf("the summary has the lines %+v, and status %+v", summary.Lines, whole.Lines)
+	}
+	summary.Nodes, summary.Lines = append([]api.NodeStatus{}, nodes...), whole.Lines
+	got, _ := json.Marshal(summary)
+	if want, _ := json.Marshal(whole); !bytes.Equal(got, want) {
+		return fmt.Errorf("the summary is\n%s\nand status\n%s", got, want)
 	}
 	return nil
 }

@@ -17,6 +17,8 @@ type node struct {
 	Boot, Seq  uint64
 	LoadMillis int64
 	mark       health.Mark
+	// reports counts those that have said something new.
+	reports uint64
 	// vitals is nil until some have come.
 	vitals *health.Vitals
 	// taken is a date before the report was taken, and counted one before which all its parts are in the tallies.
@@ -47,6 +49,7 @@ func (n *node) replace(m health.Member, report *health.Node, now time.Duration) 
 		n.moved = now
 	}
 	n.Node, n.ID, n.Boot, n.Seq, n.LoadMillis, n.mark = report, n.roster.ID, m.Boot, m.Seq, m.LoadMillis, m.Mark
+	n.reports++
 }
 
 // takeNodes keeps the newer reports, and dates those that are renewed. It returns the marks that it has no report for.

@@ -91,8 +91,11 @@ func (t *Tracker) takeTotal(s *rollout.State, a Arrival, tally *health.Tally) {
 		return
 	}
 	c.tellers.add(tally.Version, teller{a.Plant, a.Agent, tally.Rollout})
-	if c.Take(s.Quality, tally) {
+	if labelled := t.labelledLines(s, a.Plant, tally.Version); c.Take(s.Quality, tally) {
 		delete(c.quiet, tally.Version)
+		if !slices.Equal(labelled, t.labelledLines(s, a.Plant, tally.Version)) {
+			t.plant(a.Plant).labelled++
+		}
 	}
 }
 

@@ -34,6 +34,10 @@ type plant struct {
 	counted bool
 	// changes counts the reports of its nodes that have said something new.
 	changes uint64
+	// labelled counts the changes to which of its lines get labels.
+	labelled uint64
+	// stored has the last count of the nodes that hold each candidate.
+	stored storedCounts
 	// steadySince is the date since which the plant's reports have come without a gap.
 	steadySince time.Duration
 	// record is what its agents are told, as of the state whose Seq is recordAt.

@@ -55,6 +55,7 @@ type Tracker struct {
 	pendingTakes  rollout.ByTrack[plan.Epoch]
 	unsound       unsound
 	lifted        liftedHolds
+	sums          sums
 	totals        totals
 	references    map[fleet.PlantID]referenceReports
 	confirmations confirmations

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -37,7 +38,12 @@ type overview struct {
 	// UnwatchedLines and UncappedLines count the lines in Unwatched and Uncapped.
 	UnwatchedLines, UncappedLines int
 	palette                       *ui.Palette
-	nodes                         map[string][]api.NodeStatus
+	drawn                         map[fleet.PlantID]drawnCard
+}
+
+type drawnCard struct {
+	card card
+	part ui.Part
 }
 
 // card is one plant in the overview.
@@ -62,12 +68,18 @@ func (p *pages) overview(v *ui.Visit) (*overview, error) {
 		if s.Stale {
 			return nil, ui.NoMajority(api.Caller{NoMajority: s.HQ.Trouble, Closed: s.HQ.Closed})
 		}
-		return p.survey(s, time.Now())
+		var before map[fleet.PlantID]drawnCard
+		// Whoever fetches a view has its turn.
+		if last, made := p.views.find("fleet").value.(*overview); made {
+			before = last.drawn
+		}
+		return p.survey(s, before, time.Now())
 	})
 }
 
-func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
-	o, nodes := &overview{Status: s, Trouble: words.HQ(s), Ended: ui.Fold(lately(s.Rollouts, now))}, words.Nodes(s)
+// survey draws only the cards that differ from those before.
+func (p *pages) survey(s api.Status, before map[fleet.PlantID]drawnCard, now time.Time) (_ *overview, err error) {
+	o, nodes := &overview{Status: s, drawn: map[fleet.PlantID]drawnCard{}, Trouble: words.HQ(s), Ended: ui.Fold(lately(s.Rollouts, now))}, words.Nodes(s)
 	o.UnwatchedLines, o.UncappedLines = countLines(s, s.Unwatched), countLines(s, s.Uncapped)
 	var candidates, withdrawn []plan.Version
 	for _, r := range slices.Backward(s.Rollouts) {
@@ -100,11 +112,13 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	}
 	o.Headline = ui.Qualify(o.Headline, list)
 	o.Legend = o.palette.Legend(nodes)
-	_, o.nodes = words.GroupNodes(nodes, func(id fleet.NodeID) string { return string(id.Plant()) })
+	_, byPlant := words.GroupNodes(nodes, func(id fleet.NodeID) string { return string(id.Plant()) })
 
 	lines := map[fleet.PlantID][]api.LineStatus{}
 	for _, line := range s.Lines {
-		lines[line.ID.Plant()] = append(lines[line.ID.Plant()], line)
+		if line.Alarming() {
+			lines[line.ID.Plant()] = append(lines[line.ID.Plant()], line)
+		}
 	}
 	// A small fleet gets large marks.
 	cells := 12
@@ -112,14 +126,15 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 		cells = max(cells, min(26, plant.Totals.Nodes/4))
 	}
 	for _, plant := range s.Plants {
-		own := o.nodes[string(plant.ID)]
+		own := byPlant[string(plant.ID)]
 		note := cardNote(plant, api.Account{Nodes: own, Lines: lines[plant.ID], Alarms: alarmsIn(plant.ID, s.Alarms)}, holdsIn(plant.ID, s.Holds))
-		part, err := p.Part("plant-"+string(plant.ID), "card",
-			card{plant.ID, plant.Title(), cardServing(own), note, o.palette.Picture(own, cells)})
-		if err != nil {
+		drawn := drawnCard{card: card{plant.ID, plant.Title(), cardServing(own), note, o.palette.Picture(own, cells)}}
+		if last := before[plant.ID]; reflect.DeepEqual(last.card, drawn.card) {
+			drawn = last
+		} else if drawn.part, err = p.Part("plant-"+string(plant.ID), "card", drawn.card); err != nil {
 			return nil, err
 		}
-		o.Cards = append(o.Cards, part)
+		o.Cards, o.drawn[plant.ID] = append(o.Cards, drawn.part), drawn
 	}
 	return o, nil
 }
@@ -317,7 +332,13 @@ func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	if i < 0 {
 		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "the fleet has no plant %.80q", id)
 	}
-	scope, nodes := fleet.Scope(id), o.nodes[id]
+	// The overview may have one row for several nodes.
+	scope := fleet.Scope(id)
+	listed, err := share(p, v, "plant "+id, usual, func(ctx context.Context, hq *hqclient.Client) (api.Status, error) { return hq.Status(ctx, scope) })
+	if err != nil {
+		return ui.Page{}, err
+	}
+	nodes := words.Nodes(listed)
 	within := func(list []api.Obstacle) []api.Obstacle {
 		return slices.DeleteFunc(slices.Clone(list), func(o api.Obstacle) bool { return !scope.Covers(string(o.Scope)) })
 	}
@@ -326,7 +347,7 @@ func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	own.Holds = holdsIn(o.Plants[i].ID, o.Holds)
 	own.Warnings = slices.DeleteFunc(slices.Clone(o.Warnings), func(w api.Warning) bool { return !scope.Covers(string(w.Scope)) })
 	own.Alarms = alarmsIn(o.Plants[i].ID, o.Alarms)
-	own.Lines = slices.DeleteFunc(slices.Clone(o.Lines), func(line api.LineStatus) bool { return !scope.Covers(string(line.ID)) })
+	own.Lines = listed.Lines
 	list := concerns(own, nodes)
 	return ui.Page{Template: "plant", Title: "Plant " + id, Section: "Fleet", Every: usual, Data: plantPage{
 		PlantStatus: o.Plants[i], Headline: ui.Qualify(ui.Headline(own.Account, o.palette), list),

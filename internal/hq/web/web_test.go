@@ -67,7 +67,7 @@ func TestAWarningDoesNotPushAWaitingRolloutOutOfTheHeadline(t *testing.T) {
 		"approve it": "The one node is current, and the rollout of v2 waits for a person",
 	} {
 		s.Rollouts = []api.RolloutStatus{{Version: "v2", State: api.Paused, NeedsPerson: needs}}
-		o, err := new(pages).survey(s, time.Now())
+		o, err := new(pages).survey(s, nil, time.Now())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -52,18 +52,20 @@ type Census struct {
 
 // TakeCensus counts the nodes.
 func TakeCensus(nodes []api.NodeStatus) Census {
-	c := Census{Nodes: len(nodes), States: map[health.State]int{}, Versions: map[plan.Version]int{}}
+	c := Census{States: map[health.State]int{}, Versions: map[plan.Version]int{}}
 	for _, n := range nodes {
-		c.States[n.State]++
+		c.Nodes += n.Count()
+		c.States[n.State] += n.Count()
 		if n.State != health.Unknown {
 			c.count(n)
 		}
 		if n.NotBuilt {
 			continue
 		}
-		if c.Built++; c.Built == 1 || n.Age < c.Heard {
+		if c.Built == 0 || n.Age < c.Heard {
 			c.Heard = n.Age
 		}
+		c.Built += n.Count()
 	}
 	return c
 }
@@ -99,7 +101,7 @@ func (c Census) Complete(totals ...api.Totals) Census {
 func (c *Census) count(n api.NodeStatus) {
 	serves := false
 	for v := range n.EachVersion {
-		c.Versions[v]++
+		c.Versions[v] += n.Count()
 		serves = true
 	}
 	if !serves && n.Models != nil && n.State == health.Current {
