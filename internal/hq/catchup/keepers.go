@@ -45,5 +45,6 @@ func awaitedKeepers(plants []fleet.PlantID, called map[fleet.PlantID]bool) []fle
 // MayWait reports whether a plant that is no keeper can do without the entries that its copy lacks. It cannot if they
 // include the change behind its plan, since an HQ that caught up from that copy would not know the plan.
 func MayWait(s *rollout.State, plant fleet.PlantID, has plan.Head) bool {
-	return has.Seq > 0 && s.Continues(has) && s.History[has.Seq-1].Epoch >= rollout.PlanEpoch(s, plant)
+	last := s.History.At(has.Seq)
+	return last != nil && s.Continues(has) && last.Epoch >= rollout.PlanEpoch(s, plant)
 }

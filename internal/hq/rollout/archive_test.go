@@ -13,6 +13,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/archive"
+	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/modelstore"
@@ -244,6 +245,9 @@ func TestAnAgedHistoryKnowsItsOwnPastAndNoOther(t *testing.T) {
 		earlier.History, earlier.Seq, earlier.Epoch = w.full.History[:seq+1], e.Seq, e.Epoch
 		if !w.lean.Continues(earlier.Head()) || w.lean.Knows("p1", earlier.Point()) != w.full.Knows("p1", earlier.Point()) {
 			t.Fatalf("it does not know change %d", e.Seq)
+		}
+		if catchup.MayWait(w.lean, "p1", earlier.Head()) != catchup.MayWait(w.full, "p1", earlier.Head()) {
+			t.Fatalf("it errs on whether a copy up to change %d may wait", e.Seq)
 		}
 	}
 	if w.lean.Continues(fork.Head()) || w.lean.Knows("p1", fork.Point()) {
