@@ -274,7 +274,7 @@ func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) b
 			if slices.ContainsFunc(v.lines[i].slices, func(s slice) bool { return v.now-s.From >= int64(hintsCount.Minutes()) }) {
 				doubt = suspicion
 			}
-			return line.rulesOutGrossLoss(c) && line.oddsOfLoss(lineLevel.allowing(v.lines[i].AllowedLoss)) < doubt
+			return v.coversVariants(&v.lines[i]) && line.rulesOutGrossLoss(c) && line.oddsOfLoss(lineLevel.allowing(v.lines[i].AllowedLoss)) < doubt
 		}
 		return passes(lineLevel.allowing(v.lines[i].AllowedLoss), of(&v.lines[i]))
 	}
