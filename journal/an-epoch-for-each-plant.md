@@ -46,4 +46,25 @@ It gave an agent the plan of one epoch and a confirmation of the next, and wante
 
 ## The gain
 
-Beside eight changes a second in another plant, a plant 120 ms away served its new version after 1.3 s, in one run on a busy machine.
+Beside eight changes a second in another plant, a plant 120 ms away served its new version after 1.3 s, in one run.
+
+A lab had 20 plants, each with two agents and two nodes that listed 100 model names. A rollout started or was cancelled in one plant twice a second, 30 times. The table has sums over the 19 other plants, from one run of each build on a machine at a load of over 100. Trust the counts more than the seconds.
+
+| In the other plants | At rest | Release 5 | An epoch for each plant | And keepers |
+|---|---|---|---|---|
+| New plans, each signed by at least one replica | 0 | 570 | 0 | 0 |
+| Sent to them | 0.1 MB | 64 MB | 1.2 MB | 0.6 MB |
+| Nodes' saves | 0 | 1,140 | 0 | 0 |
+| Agents' saves of their memory | 0 | 2,525 | 0 | 0 |
+| Agents' saves of HQ's log | 0 | 1,140 | 1,140 | 502 |
+| Nodes' processor time | 1.6 s | 8.8 s | 1.4 s | 1.4 s |
+| Agents' | 7.4-8.5 s | 26.0 s | 10.3 s | 9.4 s |
+| All three replicas' | 2.8-3.3 s | 8.3 s | 3.9 s | 4.1 s |
+
+The new plans follow from the nodes' saves. The last build has sections too, which these plants never needed. What is left goes to the keepers, and so does not grow with the fleet.
+
+## What it costs
+
+- The leader compares plans when it decides a change. For the default model name it does so in every plant.
+- Each change still wakes every agent's polls at each replica, only for them to wait again.
+- A plant that no lost change has touched follows an HQ that was opened without those. If an admin then restores the lost history, that plant has diverged and must rejoin. The simulation found this, since its admin never had to.

@@ -35,6 +35,18 @@ Only HQ can sign a plan in one piece. So an agent asks for sections once it has 
 | In sections, from nothing | 11.8 ms | 85,800 |
 | After a rollout's start | 0.12 ms | 5,500 |
 
+In [the lab with 100 names a line](an-epoch-for-each-plant.md#the-gain), before and after:
+
+| | In one piece | In sections |
+|---|---|---|
+| Sent to a plant for each of its own changes | 145 kB (release 5: 104) | 32 kB |
+| Sent to each plant for a rollback | 89 kB | 33 kB |
+| HQ's processor time for ten rollbacks | 3.6 s | 2.9 s |
+| Agents'; nodes' | 14.4; 5.3 s | 14.6; 5.0 s |
+| Saves | 1,642 | 1,580 |
+
+Both agents may hear all three replicas, so a plan crosses the link up to six times. I had expected agents and nodes to gain from decoding less, and they did not measurably.
+
 Most of the 5,500 bytes are the header's hashes. A tree of hashes would cut them, and was not built.
 
 A machine's first plan, each save and each plan that nodes show each other are now 1.8 times as large in such a plant. The list of withdrawals is one section, and still travels whole with each rollback.

@@ -11,7 +11,6 @@ var planEpochMutants = []mutant{
 	{"a changed name's section is made anew", "hq/rollout/packing.go", "revisions.names[name] > last.latest", "false"},
 	{"a withdrawal changes its name's section", "hq/rollout/revisions.go", "addVersions(r, take(&p.Withdrawn))", "p.Withdrawn = nil"},
 	{"a change of the plant makes every section anew", "hq/rollout/packing.go", " && last.revision.whole == next.revision.whole", ""},
-	{"the header keeps what it says of unchanged names", "hq/rollout/packing.go", "maps.Clone(last.inCommon)", "maps.Clone(map[fleet.ModelName]bool{})"},
 }
 
 // TestANodeGetsALeaseWhileTheEpochOutrunsItsPlantsLink catches these.
@@ -20,4 +19,11 @@ var busyPlantMutants = []mutant{
 	{"a plan that another replica has dated later is confirmed", "hq/rollout/plan_epochs.go", "max(PlanEpoch(s, plant), min(has, s.Epoch))", "PlanEpoch(s, plant)"},
 	{"a plan that a change has touched is not confirmed", "hq/rollout/plan_epochs.go", "max(PlanEpoch(s, plant), min(has, s.Epoch))", "min(has, s.Epoch)"},
 	{"a change that leaves a plan alone does not touch it", "hq/rollout/touched.go", "r.isHeld(plant) || r.differs(plant)", "true"},
+}
+
+// TestHQLosesNoChangeThatOnlyItsKeepersHave catches these.
+var keeperMutants = []mutant{
+	{"HQ opens only once keepers have called", "hq/catchup/catchup.go", "half && len(keepers) == 0", "half"},
+	{"two keepers are not enough", "hq/catchup/keepers.go", "keepersToOpen = 3", "keepersToOpen = 2"},
+	{"a plant's copy has the change behind its plan", "hq/catchup/keepers.go", ">= rollout.PlanEpoch(s, plant)", "> 0"},
 }

@@ -46,7 +46,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, renewalMutants, steeringMutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, planEpochMutants, busyPlantMutants, slices.Collect(maps.Keys(scenarioOf))) {
+	for _, m := range slices.Concat(mutants, renewalMutants, steeringMutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, planEpochMutants, busyPlantMutants, keeperMutants, slices.Collect(maps.Keys(scenarioOf))) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -88,6 +88,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			}
 			if slices.Contains(trayMutants, m) {
 				run = []string{"-run", "TestRepeatingTrays", ".", "-tray-schedules", "100", "-breaches", "1"}
+			}
+			if slices.Contains(keeperMutants, m) {
+				run = []string{"-run", "TestHQLosesNoChange", ".", "-breaches", "1"}
 			}
 			if slices.Contains(busyPlantMutants, m) {
 				run = []string{"-run", "TestANodeGetsALease", ".", "-breaches", "1"}

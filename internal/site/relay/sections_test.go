@@ -20,9 +20,9 @@ func twoNodesAt(epoch plan.Epoch, withdrawn ...plan.Version) *plan.Plan {
 
 func inSections(p *plan.Plan) *plan.Signed { return new(p.Split().Pack()) }
 
-func pollAt(node fleet.NodeID, level int, epoch plan.Epoch) poll.Poll {
+func pollAt(node fleet.NodeID, level int) poll.Poll {
 	report := health.Node{ID: node, Boot: uint64(1 + level), Level: level, Default: health.Track{Serving: "v2"}}
-	return poll.Poll{Statement: poll.Statement{Format: poll.Format, Epoch: epoch, Report: report}}
+	return poll.Poll{Statement: poll.Statement{Format: poll.Format, Epoch: 1, Report: report}}
 }
 
 func TestAPlantGoesOverToSectionsOnlyOnceEveryMachineHasSaidThatItReadsThem(t *testing.T) {
@@ -32,10 +32,10 @@ func TestAPlantGoesOverToSectionsOnlyOnceEveryMachineHasSaidThatItReadsThem(t *t
 		hear func()
 		want bool
 	}{
-		{"one node", func() { a.Hear(0, pollAt("p01/l01/n1", 1, 1)) }, false},
+		{"one node", func() { a.Hear(0, pollAt("p01/l01/n1", 1)) }, false},
 		{"the other agent, but not the second node", func() { a.HearOtherAgent(0, 2, poll.OtherAgent{Boot: 1, Level: 1}) }, false},
-		{"a node of release 5", func() { a.Hear(0, pollAt("p01/l01/n2", 0, 1)) }, false},
-		{"that node, upgraded", func() { a.Hear(0, pollAt("p01/l01/n2", 1, 1)) }, true},
+		{"a node of release 5", func() { a.Hear(0, pollAt("p01/l01/n2", 0)) }, false},
+		{"that node, upgraded", func() { a.Hear(0, pollAt("p01/l01/n2", 1)) }, true},
 		{"an agent of release 5", func() { a.HearOtherAgent(0, 2, poll.OtherAgent{Boot: 2}) }, false},
 	} {
 		step.hear()
@@ -44,8 +44,8 @@ func TestAPlantGoesOverToSectionsOnlyOnceEveryMachineHasSaidThatItReadsThem(t *t
 		}
 	}
 	alone := agentAt(1, twoNodesAt(1))
-	alone.Hear(0, pollAt("p01/l01/n1", 1, 1))
-	alone.Hear(0, pollAt("p01/l01/n2", 1, 1))
+	alone.Hear(0, pollAt("p01/l01/n1", 1))
+	alone.Hear(0, pollAt("p01/l01/n2", 1))
 	if asking, _ := alone.Ask(time.Hour); asking.InSections {
 		t.Error("the agent asks for sections before it has heard the other")
 	}
@@ -54,7 +54,7 @@ func TestAPlantGoesOverToSectionsOnlyOnceEveryMachineHasSaidThatItReadsThem(t *t
 func TestAMachineOfRelease5GetsStopOrdersUntilHQGivesThePlanInOnePiece(t *testing.T) {
 	a, p := New(0, 1, 2, 1, Memory{}), twoNodesAt(5, "v2")
 	a.Take(0, p, inSections(p))
-	held := a.Hear(0, pollAt("p01/l01/off", 0, 1))
+	held := a.Hear(0, pollAt("p01/l01/off", 0))
 	answer, _ := signed(a).Answer(0, held)
 	stops := func(o plan.Order) bool { return o.Withdraws() && o.Version == "v2" }
 	if answer.Plan != nil || answer.View.Epoch != 5 || !slices.ContainsFunc(answer.Orders, stops) {
