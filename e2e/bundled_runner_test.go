@@ -49,6 +49,7 @@ func TestAVersionBringsItsRunnerAndADamagedOneNeverStarts(t *testing.T) {
 	l.awaitVerdicts("v2")
 	l.promote("v2")
 	stop()
+	l.awaitNode(node, func(n api.NodeDetail) bool { return n.Runner == "probe-7" && n.Arch == health.Arch(ownArch) })
 
 	l.kill(node)
 	stored, _ := filepath.Glob(filepath.Join(l.config(node).Data, "models", "*", "files", "run", ownArch, probeRunner))

@@ -93,21 +93,27 @@ func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt,
 // sameWeights returns the versions in the plant's cache that share the weights of one of these, and are not withdrawn.
 func (s *site) sameWeights(versions []plan.Version) (others []plan.Version) {
 	s.mu.Lock()
-	models, memory := s.plan.Models, s.rules.Memory()
+	models, variants, memory := s.plan.Models, s.plan.Variants, s.rules.Memory()
 	s.mu.Unlock()
-	weights := func(v plan.Version) (none plan.Digest) {
-		if files, err := s.Store.Scanned(models[v].Digest); err == nil {
-			return files.Weights()
+	weights := func(v plan.Version) (all []plan.Digest) {
+		for _, variant := range variants[v] {
+			all = append(all, variant.Weights)
 		}
-		return none
+		if files, err := s.Store.Scanned(models[v].Digest); err == nil {
+			all = append(all, files.Weights())
+		}
+		return all
 	}
 	own := map[plan.Digest]bool{}
 	for _, v := range versions {
-		own[weights(v)] = true
+		for _, digest := range weights(v) {
+			own[digest] = true
+		}
 	}
 	delete(own, plan.Digest{})
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(models)), func(other plan.Version) bool {
-		return len(own) == 0 || memory.WithdrawnHere(other) || slices.Contains(memory.Withdrawn, other) || !own[weights(other)]
+		return len(own) == 0 || memory.WithdrawnHere(other) || slices.Contains(memory.Withdrawn, other) ||
+			!slices.ContainsFunc(weights(other), func(digest plan.Digest) bool { return own[digest] })
 	})
 }
 

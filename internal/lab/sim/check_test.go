@@ -274,7 +274,7 @@ func (n *node) checkStart(v plan.Version, before swap.Orders) {
 	hasOlder := !n.witness.unlucky && slices.ContainsFunc(line.Good, func(r plan.Release) bool {
 		return r.Since <= last.Since && r.Taken() && !stopped(n.orders.Save.Memory.Memory, r.Version) &&
 			!held(n.orders.Save.Memory.Memory, line.ID, r) && slices.Contains(n.witness.onDisk, r.Version) &&
-			n.disk.has(n.witness.newest.Models[r.Version].Digest)
+			n.disk.has(n.filesOf(r.Version))
 	})
 	// A node may return to a good version that it has served, and has lost through a fault.
 	regained := to.Since <= before.Save.Memory.Own && (n.witness.served[v] || to.Since < before.Save.Memory.Own)
@@ -409,6 +409,7 @@ func (w *world) unconverged() string {
 			continue // the line is held until an operator names a version
 		}
 		want, open := w.history.destination(n, fallbacks)
+		fallingBack := d.Reinspect && !w.lacksBasis(n, d.Version)
 		switch stuck := !line.CanSwap(n.Node, w.settings); {
 		case d.Version == "" && open:
 			// Every version that it has may be resting.
@@ -418,13 +419,13 @@ func (w *world) unconverged() string {
 			if !d.Reinspect {
 				return string(n.ID) + " does not mark " + string(d.Version) + ", and its line has nothing sound left"
 			}
-		case stuck || open || n.witness.unlucky && w.hq.hasNewest(n.plant, d.Epoch) && !d.Reinspect:
+		case stuck || open || n.witness.unlucky && w.hq.hasNewest(n.plant, d.Epoch) && !fallingBack:
 			// A node that cannot swap stays as it is, and one on which a version has failed may rest it for hours.
-		case n.lacksCopy(s.Plan(n.plant.id).Epoch) && !d.Reinspect:
+		case n.lacksCopy(s.Plan(n.plant.id).Epoch) && !fallingBack:
 			// Every other node of its plant is held on a notice, so it has fallen back and takes nothing new.
 		case d.Epoch < s.Plan(n.plant.id).Epoch || !w.hq.hasNewest(n.plant, d.Epoch):
 			return string(n.ID) + " is behind its plant's newest plan"
-		case d.Reinspect:
+		case fallingBack:
 			return string(n.ID) + " is still falling back"
 		case d.Version != want:
 			return string(n.ID) + " serves " + string(d.Version) + ", not " + string(want)

@@ -150,7 +150,7 @@ func (h *hq) command(c rollout.Command) bool {
 func (h *hq) publish() plan.Version {
 	h.versions++
 	v := plan.Version(fmt.Sprintf("v%d", h.versions))
-	h.command(rollout.Publish{Version: v, Model: plan.Model{Digest: plan.Digest{byte(h.versions)}, Index: plan.Digest{1}, Size: 1}})
+	h.command(h.withVariants(rollout.Publish{Version: v, Model: plan.Model{Digest: plan.Digest{byte(h.versions)}, Index: plan.Digest{1}, Size: 1}}))
 	return v
 }
 

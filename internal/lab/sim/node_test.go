@@ -13,6 +13,8 @@ import (
 
 // node carries out swap's orders as package node does.
 type node struct {
+	// loadedAs has the files from which each version was last loaded.
+	loadedAs map[plan.Version]plan.Digest
 	process
 	// firewalled keeps its line mates' questions from it.
 	firewalled bool
@@ -227,6 +229,10 @@ func (n *node) load(load swap.Load) {
 		}
 		if n.rules.Loaded(n.clock(), load.ID, outcome) {
 			n.witness.loadedAt[load.Version] = w.now
+			if n.loadedAs == nil {
+				n.loadedAs = map[plan.Version]plan.Digest{}
+			}
+			n.loadedAs[load.Version] = load.Model.Digest
 		}
 		n.step()
 	})

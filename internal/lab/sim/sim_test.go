@@ -26,7 +26,10 @@ var (
 
 // run plays one schedule: a fleet comes up, suffers operators and faults, is healed, and must converge.
 func run(seed uint64, log func(string, ...any)) *world {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), log: log, seen: map[string]int{}}
+	return (&world{Rand: rand.New(rand.NewPCG(seed, 0)), log: log, seen: map[string]int{}}).play(seed)
+}
+
+func (w *world) play(seed uint64) *world {
 	w.found()
 	w.runFor(20 * time.Second)
 	if wrong := w.unconverged(); wrong != "" {
@@ -41,6 +44,9 @@ func run(seed uint64, log func(string, ...any)) *world {
 			w.fault()
 		} else {
 			w.operate()
+		}
+		if w.mixed && w.chance(0.15) {
+			w.retag()
 		}
 		w.runFor(w.between(0, pick(w, []time.Duration{50 * time.Millisecond, 2 * time.Second, 15 * time.Second})))
 	}

@@ -19,6 +19,8 @@ type world struct {
 	now    time.Duration
 	queue  events
 	serial uint64
+	// mixed gives two versions in three variants, and has the operators retag nodes.
+	mixed bool
 	// log, if set, gets the trace, and digest sums it up.
 	log    func(format string, args ...any)
 	digest uint64
