@@ -76,6 +76,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [A paired betting test with strata](paired-test.md)
 - [One detector, for labels that may be wrong](one-detector.md)
 - [Evidence from everywhere](evidence-from-everywhere.md)
+- [Shipping an equal model sooner](shipping-an-equal-model.md)
 - [Accounting for every line](lines-in-doubt.md)
 - [Weighting labels within windows of production](production-windows.md)
 - [Runs of identical defects](runs-of-defects.md)

@@ -80,7 +80,7 @@ func TestALineKeepsItsHalvesWhenItsRosterChanges(t *testing.T) {
 	for slots, want := range map[int]struct {
 		wave int
 		rest string
-	}{1: {4, "[p1/l2/n4 p1/l2/n2 p1/l2/n5]"}, 2: {2, "[p1/l2/n4 p1/l2/n3 p1/l2/n5]"}} {
+	}{1: {4, "[p1/l2/n4 p1/l2/n2 p1/l2/n5]"}, 2: {2, "[p1/l2/n4 p1/l2/n5]"}} {
 		s := commit(t, founded(t, file(slots, "n1", "n2", "n3", "n4")), start(t, "version: v2"))
 		for s.Rollouts["v2"].Wave() < want.wave {
 			s = pass(t, s, "v2")

@@ -33,9 +33,9 @@ type Place struct {
 	// Split says that every other node of the line keeps the baseline until the rollout ends. No node of such a line
 	// can give a second opinion, so the gate compares its halves.
 	Split bool `json:"split,omitempty"`
-	// Halved says that only half of the line's two-slot nodes run the candidate in shadow.
+	// Halved says that some of the line's two-slot nodes stay out of the candidate's shadow.
 	Halved bool `json:"halved,omitempty"`
-	// Whole says of a halved line that a file's wave takes it, and so needs reports from the other half too.
+	// Whole says of a halved line that a file's wave takes it, and so needs reports from those nodes too.
 	Whole bool `json:"whole,omitempty"`
 	// Lag is what the line had missed when it joined.
 	Lag plan.Lag `json:"lag,omitzero"`
@@ -43,7 +43,7 @@ type Place struct {
 	Back bool `json:"back,omitempty"`
 }
 
-// takers returns the half of a split or halved line that runs the candidate. Without a record, it goes by the roster.
+// takers returns the nodes of a split or halved line that run the candidate. Without a record, that is half of the roster.
 func (t *Targets) takers(line fleet.Line) (takers []fleet.NodeID) {
 	if takers, recorded := t.Takers[line.ID]; recorded {
 		return takers
@@ -348,20 +348,6 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 		t.Required = append(t.Required, without(nodes, l.excused.CoversNode))
 	}
 	return t
-}
-
-// chooseTakers keeps a line's halves once it has the candidate, for as long as one of its takers can run that.
-func (l layout) chooseTakers(t *Targets, line fleet.Line, old []fleet.NodeID) []fleet.NodeID {
-	place := t.Lines[line.ID]
-	// Nobody waits for an excused node, so a shadow that only it runs would never be heard of.
-	if able := without(twoSlots(line), func(n fleet.Node) bool { return l.excused.CoversNode(n.ID) }); place.Halved && len(able) > 0 {
-		line.Nodes = able
-	}
-	atWork := func(n fleet.Node) bool { return !n.Maintenance && slices.Contains(old, n.ID) }
-	if place.First <= l.rollout.Wave() && slices.ContainsFunc(line.Nodes, atWork) {
-		return old
-	}
-	return t.takers(line)
 }
 
 // eligible returns the plant's nodes that a wave could require, on the chosen lines.

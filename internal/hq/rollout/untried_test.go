@@ -41,7 +41,7 @@ func TestAnUntriedLineIsHeldWhileThePromotionWaitsForAnotherPlant(t *testing.T) 
 
 func TestAFilesShadowWaveLeavesThePromotedVersionItsSecondOpinion(t *testing.T) {
 	s := commit(t, ship(t, founded(t, grid(1, 1)), "v2", "p1"), publish("v3"), start(t, "version: v3\nwaves: [{on: p1, shadow: true}, {on: p1}]"))
-	if c, required := candidate(s, "p1/l1"), s.Targets["v3"].Required[0]; len(c.FallbackKeepers) != 3 || len(required) != 5 {
+	if c, required := candidate(s, "p1/l1"), s.Targets["v3"].Required[0]; len(c.FallbackKeepers) != 1 || len(required) != 5 {
 		t.Errorf("the shadow spares %v, and requires %v", c.FallbackKeepers, required)
 	}
 	if c := candidate(pass(t, s, "v3"), "p1/l1"); len(c.FallbackKeepers) > 0 {
@@ -74,7 +74,7 @@ func TestTalliesThatHaveASkippedLinesPartsDecideNothing(t *testing.T) {
 
 func TestAnotherNodeTakesOverTheShadowOfOneThatCannotRunIt(t *testing.T) {
 	plants := func(first string) string {
-		return "plants: [{id: p1, lines: [{id: l1, nodes: 4}]}, {id: p2, lines: [{id: l1, nodes: [" + first + ", b, c]}]}]"
+		return "settings: {min_serving_per_line: 2}\nplants: [{id: p1, lines: [{id: l1, nodes: 4}]}, {id: p2, lines: [{id: l1, nodes: [" + first + ", b, c]}]}]"
 	}
 	s := pass(t, commit(t, founded(t, plants("a")), start(t, "version: v2")), "v2")
 	for _, c := range []Command{Excuse{"v2", "p2/l1/a"}, ApplyFleet{File: fleetFile(t, plants("{id: a, slots: 1}"))}} {
