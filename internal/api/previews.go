@@ -14,6 +14,8 @@ type Preview struct {
 	Gate     Criteria      `json:"gate"`
 	Waves    []WavePreview `json:"waves"`
 	Variants []Variant     `json:"variants,omitempty"`
+	// Left is what all waves need together.
+	Left Estimate `json:"left"`
 	// Measured says that a rollout has measured some lines' label rates, on which the estimates rest.
 	Measured   bool              `json:"label_rates_measured"`
 	References ReferencesPreview `json:"references,omitzero"`

@@ -132,6 +132,8 @@ type RolloutStatus struct {
 	Awaited bool `json:"awaited,omitempty"`
 	// NeedsPerson says what only a person can end, if there is any such thing.
 	NeedsPerson string `json:"needs_person,omitempty"`
+	// Left is what all remaining waves need, while the rollout runs and waits for no person.
+	Left *Estimate `json:"left,omitempty"`
 	// WindowOpens is the next opening of a change window that the current wave, or else the next, must wait for.
 	WindowOpens time.Time `json:"window_opens,omitzero"`
 	// Emergency says that no change window or freeze holds it.
@@ -147,6 +149,16 @@ type RolloutStatus struct {
 	Epoch   plan.Epoch `json:"epoch"`
 	Started time.Time  `json:"started"`
 	Ended   time.Time  `json:"ended,omitzero"`
+}
+
+// Estimate is about what a rollout needs until its promotion, if the candidate is sound. It leaves out downloads, approvals
+// and change windows.
+type Estimate struct {
+	Defects int `json:"labelled_defects"`
+	// Seconds is nil if it waits for labels whose rate is unknown.
+	Seconds *float64 `json:"estimate_s,omitempty"`
+	// Disagreement is what it rests on: the share of the defects that either version rejects which only one does.
+	Disagreement float64 `json:"disagreement"`
 }
 
 // WaveStatus is one wave. Its counts are zero once the rollout has ended.

@@ -34,14 +34,15 @@ func (a *app) rolloutListCommand() *cobra.Command {
 }
 
 func rolloutTable(p *page, rollouts []api.RolloutStatus) {
-	rows := [][]span{header("VERSION", "MODEL", "STATE", "WAVE", "")}
+	rows := [][]span{header("VERSION", "MODEL", "STATE", "WAVE", "LEFT", "")}
 	for _, r := range rollouts {
 		why := plain.of("%s", r.Reason)
 		if r.NeedsPerson != "" {
 			why = wary.of("waits for a person: %s", r.NeedsPerson)
 		}
 		rows = append(rows, []span{
-			plain.of("%s", r.Version), plain.of("%s", r.Model), noted(words.Phase(r.State)), plain.of("%d/%d", r.Wave, len(r.Waves)), why,
+			plain.of("%s", r.Version), plain.of("%s", r.Model), noted(words.Phase(r.State)), plain.of("%d/%d", r.Wave, len(r.Waves)),
+			faint.of("%s", words.Left(r.Left)), why,
 		})
 	}
 	p.table("", rows)

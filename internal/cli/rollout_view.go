@@ -47,6 +47,9 @@ func drawRollout(p *page, r api.RolloutStatus) {
 	if r.NeedsPerson != "" && !r.NeedsApproval {
 		p.line(wary.of("  waits for a person: %s", r.NeedsPerson))
 	}
+	if r.Left != nil {
+		p.line(faint.of("  until the promotion: %s", words.Left(r.Left)))
+	}
 	if r.Emergency {
 		p.line(wary.of("  emergency: no change window or freeze holds it"))
 	}

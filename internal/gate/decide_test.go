@@ -283,7 +283,7 @@ func TestEvidenceHasBothVersionsRates(t *testing.T) {
 }
 
 func TestNeededIsAboutWhatPasses(t *testing.T) {
-	_, _, all := Needed(plan.DefaultCriteria(), 1)
+	_, _, all := Needed(plan.DefaultCriteria(), 0.04, 1)
 	for n, want := range map[int64]Outcome{int64(all) * 8 / 10: Wait, int64(all) * 12 / 10: Advance} {
 		if d := canary(compared(n*96/100, n/50, n/50)).decide(); d.Outcome != want {
 			t.Errorf("%d of the %d defects needed give %v: %s", n, all, d.Outcome, d.Reason)

@@ -63,6 +63,10 @@ type Finding struct {
 	Lacks string `json:"lacks,omitempty"`
 	// Missing estimates how many more labelled defects it needs.
 	Missing int `json:"missing_labelled_defects,omitempty"`
+	// Likely is the same if the candidate is sound, whatever it looks like so far. It is not stored.
+	Likely int `json:"-"`
+	// Disagreement is the share of the defects that either version rejects which only one does. It is zero on few labels.
+	Disagreement float64 `json:"disagreement,omitempty"`
 }
 
 // Rates describes the parts of a line, a plant or a wave.

@@ -3,6 +3,7 @@ package gate
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
@@ -37,6 +38,10 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 		if r.ofRecall() {
 			defects = max(defects, r.defectsIn(&u.recent.Counts))
 			missing = t.missing(r)
+			f.Likely = max(f.Likely, t.likely(r))
+		}
+		if r.Criterion == RecallDrop && t.balance.base() >= typicalDefects {
+			f.Disagreement = math.Ceil(1000*t.balance.disagreement()) / 1000
 		}
 		f.Missing = max(f.Missing, missing)
 		if !t.passed && f.Lacks == "" {
@@ -48,6 +53,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 	}
 	if short := h.Criteria.MinLabelledDefects - int(defects); short > 0 && labelled && u.level == fleetLevel {
 		f.Missing = max(f.Missing, min(mostLabels, short))
+		f.Likely = max(f.Likely, min(mostLabels, short))
 		f.Lacks = cmp.Or(f.Lacks, fmt.Sprintf("has %d of the %d labelled defects that min_labelled_defects asks for", defects, h.Criteria.MinLabelledDefects))
 	}
 	f.Passed = f.Lacks == ""

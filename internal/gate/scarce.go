@@ -53,7 +53,7 @@ type Outlook struct {
 }
 
 // AfterAWeek forecasts that for a stratum or the whole wave, from the labelled defects that it and the wave get in an hour.
-func AfterAWeek(c plan.Criteria, scope fleet.Scope, perHour, wavePerHour float64) Outlook {
+func AfterAWeek(c plan.Criteria, scope fleet.Scope, disagreement, perHour, wavePerHour float64) Outlook {
 	if c.MaxRecallDrop == nil {
 		return Outlook{}
 	}
@@ -62,7 +62,7 @@ func AfterAWeek(c plan.Criteria, scope fleet.Scope, perHour, wavePerHour float64
 		limit, relaxed = *c.MaxRecallDrop, relaxedWave
 	}
 	rulesOut := func(loss float64) bool {
-		needed := Rule{Criterion: RecallDrop}.needs(c, loss) // zero if no number would do
+		needed := Rule{Criterion: RecallDrop}.needs(c, disagreement, loss) // zero if no number would do
 		return needed > 0 && float64(needed) <= perHour*week.Hours()
 	}
 	o := Outlook{RulesOut: 1 + sort.Search(99, func(n int) bool { return rulesOut(float64(n+1) / 100) }), Short: !rulesOut(limit)}

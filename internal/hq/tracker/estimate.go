@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/hq/rollout"
@@ -35,52 +36,73 @@ type timeline struct {
 	awaited map[fleet.Scope]int
 	// admitted counts the plants that have left the queue.
 	admitted int
+	progress
+	// inStrata and inWhole add up the labelled defects that the waves wait for. The same labels count for both.
+	inStrata, inWhole int
 }
 
-// estimate fills in the labelled defects and the time that each wave needs.
-func (f *forecast) estimate(r *rollout.Rollout) {
-	t := timeline{forecast: f, waves: f.s.GateWaves(r, f.targets), began: []float64{0}, awaited: map[fleet.Scope]int{}}
+// estimate fills in the labelled defects and the time that each wave still needs, and returns those of all.
+func (f *forecast) estimate(r *rollout.Rollout, done progress) api.Estimate {
+	t := timeline{forecast: f, waves: f.s.GateWaves(r, f.targets), began: []float64{0}, awaited: map[fleet.Scope]int{}, progress: done}
+	known := true
 	for i, wave := range t.waves {
-		soaked := t.began[i] + r.Spec.Soak(i+1).Seconds()
+		if i+1 < done.wave {
+			t.began = append(t.began, 0)
+			continue
+		}
+		soak := r.Spec.Soak(i + 1)
+		if i+1 == done.wave {
+			soak = max(0, soak-done.soaked)
+		}
+		soaked := t.began[i] + soak.Seconds()
 		ends := soaked
 		if !wave.Probe {
 			ends = max(ends, t.labelsDone(i+1))
 		}
 		if math.IsInf(ends, 1) {
-			ends = soaked
+			ends, known = soaked, false
 		} else {
 			f.Waves[i].Seconds = new(math.Round(ends - t.began[i]))
 		}
 		t.began = append(t.began, ends)
 	}
+	all := api.Estimate{Defects: max(t.inStrata, t.inWhole), Disagreement: f.disagreement}
+	if known {
+		all.Seconds = new(math.Round(t.began[len(t.waves)]))
+	}
+	return all
 }
 
 // labelsDone returns the second at which the wave has the labels that it needs, which is infinite if nothing tells.
 func (t *timeline) labelsDone(wave int) (done float64) {
 	supplies := t.supplies(wave)
 	due := func(scope fleet.Scope) bool { return t.awaited[scope] != supplies[scope].since }
-	await := func(scope fleet.Scope, defects int) {
+	await := func(scope fleet.Scope, needed int) (defects int) {
 		s := supplies[scope]
 		t.awaited[scope] = s.since
+		if defects = t.lacks(scope, s.since, needed); defects == 0 {
+			return 0
+		}
 		t.checkPace(wave, scope, defects, s.perHour)
 		seconds := float64(defects) / s.perHour * time.Hour.Seconds()
-		if o := gate.AfterAWeek(t.criteria, scope, s.perHour, supplies[fleet.Everything].perHour); o.Short && s.perHour > 0 {
+		if o := gate.AfterAWeek(t.criteria, scope, t.disagreement, s.perHour, supplies[fleet.Everything].perHour); o.Short && s.perHour > 0 {
 			t.warnOfScarcity(wave, scope, o)
 			if o.Relaxed && t.criteria.RelaxWhenScarce && t.criteria.MinRecall == nil {
 				seconds = hopeless.Seconds()
 			}
 		}
 		done = max(done, t.began[max(0, s.since-1)]+seconds)
+		return defects
 	}
 	strata := slices.DeleteFunc(t.strata(wave, supplies), func(scope fleet.Scope) bool { return !due(scope) })
-	each, inStrata, whole := gate.Needed(t.criteria, len(strata))
+	each, inStrata, whole := gate.Needed(t.criteria, t.disagreement, len(strata))
 	for _, scope := range strata {
-		await(scope, each)
+		t.inStrata += await(scope, each) * inStrata / max(1, each*len(strata))
 		done = max(done, supplies[scope].own)
 	}
 	t.Waves[wave-1].Defects = inStrata
 	if due(fleet.Everything) {
-		await(fleet.Everything, whole)
+		t.inWhole += await(fleet.Everything, whole)
 		t.Waves[wave-1].Defects = max(inStrata, whole)
 	}
 	return done
@@ -118,14 +140,17 @@ func (t *timeline) strata(wave int, supplies map[fleet.Scope]supply) (scopes []f
 
 // supplies returns those of the lines that a wave has reached, of their plants and of the whole.
 func (t *timeline) supplies(wave int) map[fleet.Scope]supply {
-	supplies, perLine := map[fleet.Scope]supply{}, float64(gate.NeededPerLine(t.criteria))
+	supplies, perLine := map[fleet.Scope]supply{}, gate.NeededPerLine(t.criteria, t.disagreement)
 	for line := range t.s.Fleet.Lines(fleet.Everything) {
 		place, reached := t.targets.Lines[line.ID]
 		if !reached || place.First > wave || t.s.Fleet.Plant(line.ID.Plant()).NoLabels {
 			continue
 		}
 		rate := ownRate(rollout.Pace{Defects: t.defectRate(line.ID), Parts: t.paces[line.ID].Parts})
-		own := t.began[place.First-1] + perLine/rate*time.Hour.Seconds()
+		own := t.began[place.First-1]
+		if lacking := perLine - t.labelled[fleet.Scope(line.ID)]; lacking > 0 {
+			own += float64(lacking) / rate * time.Hour.Seconds()
+		}
 		for _, scope := range [...]fleet.Scope{fleet.Everything, fleet.Scope(line.ID.Plant()), fleet.Scope(line.ID)} {
 			s := supplies[scope]
 			s.own = max(s.own, own)

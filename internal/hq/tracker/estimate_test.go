@@ -14,8 +14,8 @@ func TestPlanForecastsWhatAWeeksLabelsWillShow(t *testing.T) {
 		scarce, want string
 	}{
 		{100, "ask", ""},
-		{1, "ask", "a week's labels of all lines together would rule out only a loss of over 5%: a person must then decide, unless the file says"},
-		{1, "relax", "the file settles for that"},
+		{5, "ask", "a week's labels of all lines together would rule out only a loss of over 6%: a person must then decide, unless the file says"},
+		{5, "relax", "the file settles for that"},
 		{0.001, "relax", "no loss at all: a person must then decide"},
 	} {
 		h := shopOnV1(t)

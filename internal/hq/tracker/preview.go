@@ -23,6 +23,18 @@ type forecast struct {
 	paces    map[fleet.LineID]rollout.Pace
 	// typical stands in for the lines that no rollout has measured.
 	typical float64
+	// disagreement is the share of the caught defects that only one version is expected to reject.
+	disagreement float64
+}
+
+func (t *Tracker) newForecast(s *rollout.State, r *rollout.Rollout, targets *rollout.Targets) *forecast {
+	f := &forecast{criteria: r.Spec.Gate, s: s, targets: targets, paces: t.recentPaces(s, targets.Model)}
+	f.Measured = len(f.paces) > 0
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		f.typical += f.paces[line.ID].Defects / float64(max(1, len(f.paces)))
+	}
+	f.disagreement = lastDisagreement(s, targets.Model)
+	return f
 }
 
 // Preview says what starting the rollout would do, or why it would be refused.
@@ -32,13 +44,11 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 	if err != nil {
 		return api.Preview{}, err
 	}
-	f := forecast{Preview: api.Preview{Version: r.Version, Size: s.Models[r.Version].Size, Gate: criteriaOf(r)}, criteria: r.Spec.Gate, s: s, targets: targets}
-	f.paces = t.recentPaces(s, targets.Model)
-	f.Measured = len(f.paces) > 0
+	f := t.newForecast(s, r, targets)
+	f.Version, f.Size, f.Gate = r.Version, s.Models[r.Version].Size, criteriaOf(r)
 	enough := gate.ReferencesNeeded(r.Spec.Gate)
 	f.References = api.ReferencesPreview{Of: len(targets.Lines), Defects: enough}
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		f.typical += f.paces[line.ID].Defects / float64(max(1, len(f.paces)))
 		f.checkLine(line)
 		if f.reaches(line) && enough > 0 && t.referenceDefects(targets.Model.On(line.ID)) >= int64(enough) {
 			f.References.Lines++
@@ -51,7 +61,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 			f.warn("wave %d would wait for required nodes with no fresh report: %s", i+1, prose.Some(silent))
 		}
 	}
-	f.estimate(r)
+	f.Left = f.estimate(r, progress{})
 	f.schedule(r.Spec, t.wall(now))
 	for _, p := range s.Fleet.Plants {
 		if slices.ContainsFunc(p.Lines, f.reaches) {
@@ -61,7 +71,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 	for _, held := range rollout.AlarmsOn(s, r.Version) {
 		f.warn("%s is still held on %s, and gives no verdicts there until labels or 'kestrel rollout lift' end that: %s", r.Version, held.Scope, held.Reason)
 	}
-	t.warnOfSlowLines(&f)
+	t.warnOfSlowLines(f)
 	for _, note := range s.TuningNotes(r) {
 		f.warn("%s", note)
 	}

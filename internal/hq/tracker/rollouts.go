@@ -94,6 +94,9 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, holds []api.Hold
 	if o := s.Opening(r, nil, t.Clocks(s, now)); !o.Allowed() {
 		view.WindowOpens = o.At
 	}
+	if view.NeedsPerson == "" && r.Wave() > 0 {
+		view.Left = t.left(s, r, d, now)
+	}
 	lines := map[rollout.Place]int{}
 	for _, place := range targets.Lines {
 		lines[place]++

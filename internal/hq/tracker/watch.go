@@ -29,6 +29,7 @@ type watch struct {
 	// references has each line's standing on its reference images.
 	references map[fleet.LineID]health.References
 	pace       paceWatch
+	left       lastEstimate
 	// wave is about the current wave, and starts afresh with each.
 	wave waveWatch
 	// gate is the latest decision. It is outdated once tallies have changed, and need not be renewed before next.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel/internal/api"
@@ -21,8 +22,9 @@ func PlanNotes(v api.Preview) []string {
 		notes = append(notes, fmt.Sprintf("%d of %s have reference images enough to rule out a loss on them, which takes about %d defective ones. Every line needs live labels too.",
 			r.Lines, prose.Count(r.Of, "line"), r.Defects))
 	}
-	if seconds := total(v.Waves); seconds != nil {
-		notes = append(notes, fmt.Sprintf("All waves take %s, once the plants have the model.", Estimate(seconds)))
+	if left := Left(&v.Left); left != "" {
+		notes = append(notes, fmt.Sprintf("All waves take %s once the plants have the model, if the versions disagree on %.0f%% of the defects that either catches.",
+			left, 100*v.Left.Disagreement))
 	}
 	if !v.Measured {
 		notes = append(notes, "No rollout has measured the label rates yet. Once this one runs, kestrel rollout explain gives the time.")
@@ -30,16 +32,16 @@ func PlanNotes(v api.Preview) []string {
 	return notes
 }
 
-// total returns the time of all waves, or nil if that of one is unknown.
-func total(waves []api.WavePreview) *float64 {
-	var sum float64
-	for _, w := range waves {
-		if w.Seconds == nil {
-			return nil
-		}
-		sum += *w.Seconds
+// Left says what a rollout still needs, as far as that is known.
+func Left(e *api.Estimate) string {
+	var needs []string
+	if e != nil && e.Seconds != nil {
+		needs = append(needs, Estimate(e.Seconds))
 	}
-	return &sum
+	if e != nil && e.Defects > 0 {
+		needs = append(needs, "~"+prose.Count(e.Defects, "labelled defect"))
+	}
+	return strings.Join(needs, " and ")
 }
 
 // DefectsNeeded says how many more labelled defects a wave needs.
