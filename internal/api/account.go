@@ -36,7 +36,8 @@ type LineAlarm struct {
 type Warning struct {
 	Obstacle
 	// Kind is records_deleted, disk_low, disk_slow, catching_up, ids_reused, labels_unmatched, node_clock, copy_lags or diverged.
-	// A line's is late_verdicts, doubtful_frames, doubtful_model, stand_in, unconfirmed_plan, unknown_names, scores_moved, unpassed_variant or mates_disagree.
+	// A line's is late_verdicts, doubtful_frames, doubtful_model, stand_in, unconfirmed_plan, unknown_names, scores_moved, unpassed_variant,
+	// slow_fallback or mates_disagree.
 	Kind string `json:"kind"`
 }
 

@@ -226,7 +226,8 @@ type Criteria struct {
 // Explanation is a rollout's evidence, for a quality engineer.
 type Explanation struct {
 	RolloutStatus
-	Gate Criteria `json:"gate"`
+	Gate     Criteria  `json:"gate"`
+	Variants []Variant `json:"variants,omitempty"`
 	// GateReason is what the counts alone say of a running rollout.
 	GateReason string `json:"gate_reason,omitempty"`
 	// Evidence is the current wave's, or for a rollout that has ended, that of its last decision.

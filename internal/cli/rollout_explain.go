@@ -40,6 +40,7 @@ func drawExplanation(p *page, e api.Explanation) {
 	if !strings.Contains(e.Reason, e.GateReason) {
 		p.line(plain.of("  the counts say: %s", e.GateReason))
 	}
+	drawVariants(p, e.Variants)
 	if e.Evidence != nil {
 		drawEvidence(p, e.Version, *e.Evidence)
 	}

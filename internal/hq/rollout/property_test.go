@@ -27,6 +27,8 @@ func TestRandomCommands(t *testing.T) {
 		s.Runs.Current = 1000
 		if rapid.IntRange(0, 3).Draw(t, "promotion needs a window") == 0 {
 			s = commit(t, s, start(t, "{version: v2, waves: [{on: '*'}]}"), ApplyFleet{File: fleetFile(t, withShutWindow(grid(3, 3)))})
+		} else if rapid.Bool().Draw(t, "variants") {
+			s = commit(t, s, withVariants("v5", "orin", "xeon", "any"), ApplyFleet{File: fleetFile(t, withNode(grid(3, 2), orin)), Retire: everything})
 		}
 		past, spare := []*State{s}, map[versionOn]bool{}
 		for range 40 {
@@ -55,6 +57,7 @@ func TestRandomCommands(t *testing.T) {
 			checkRepeat(t, c, next)
 			checkSet(t, s, c, next)
 			checkEvidence(t, next)
+			checkVariants(t, s, c, next)
 			s, past = next, append(past, next)
 		}
 	})
@@ -105,6 +108,7 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 		Skip{v, scope}, Lift{Version: v, Scope: scope}, Freeze{}, Unfreeze{},
 		Open{Run: plan.RunID(len(past)), Copies: past[len(past)-1:]},
 	}
+	commands = append(commands, drawVariants(t, v, plant, roster)...)
 	var moves []Command
 	for _, r := range s.Active() {
 		passes := judgement(s, r.Version, gate.Advance)

@@ -332,7 +332,7 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 			t.Lines[line.ID], joined = place, append(joined, line)
 		}
 		if place := t.Lines[line.ID]; place.Split || place.Halved {
-			t.Takers[line.ID] = l.chooseTakers(t, line, old.Takers[line.ID])
+			t.Takers[line.ID] = takersOfEachVariant(l, line, place, l.chooseTakers(t, line, old.Takers[line.ID]))
 		}
 	}
 	l.noteLags(t, joined)

@@ -29,6 +29,7 @@ type forecast struct {
 
 func (t *Tracker) newForecast(s *rollout.State, r *rollout.Rollout, targets *rollout.Targets) *forecast {
 	f := &forecast{criteria: r.Spec.Gate, s: s, targets: targets, paces: t.recentPaces(s, targets.Model)}
+	f.Variants = rollout.DescribeVariants(s, r.Version)
 	f.Measured = len(f.paces) > 0
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		f.typical += f.paces[line.ID].Defects / float64(max(1, len(f.paces)))
@@ -79,6 +80,9 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		f.warn("%s", note)
 	}
 	if note := rollout.MaintenanceNote(s, r, targets); note != "" {
+		f.warn("%s", note)
+	}
+	if note := rollout.UntestedNote(r, targets); note != "" {
 		f.warn("%s", note)
 	}
 	if back := s.MaySendBack(r, targets); len(back) > 0 {
@@ -164,7 +168,7 @@ func (f *forecast) addLink(plant fleet.PlantID, measured fleet.BitRate) {
 		link.Rate, link.Measured = capped, false
 	}
 	if link.Rate > 0 {
-		link.Seconds = 8 * float64(f.Size) / float64(link.Rate)
+		link.Seconds = 8 * float64(plantSize(f.s, f.Version, f.s.Fleet.Plant(plant))) / float64(link.Rate)
 	}
 	f.Links = append(f.Links, link)
 	if f.s.HasNamesake(plant, f.Version) {
