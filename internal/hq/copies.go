@@ -40,10 +40,10 @@ const (
 )
 
 // The options are constants, so none fails. All may be shared. Snapshots have a compressor of their own, so that no plan's
-// entries wait behind one.
+// entries wait behind one. The default window would keep 16 MB for each.
 var (
-	entryCompressor, _    = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-	snapshotCompressor, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	entryCompressor, _    = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+	snapshotCompressor, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 	decompressor, _       = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 )
 

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -9,7 +10,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
-// worthCompressing leaves out the polls for plans. Each would hold 40 kB of a replica's memory for as long as it waits.
+// worthCompressing is the size below which gzip saves next to nothing.
 const worthCompressing = 256
 
 // Compressing makes a client gzip the body of each request that is not tiny. Serve undoes that for any machine with a certificate.
@@ -43,13 +44,35 @@ func (c compressing) RoundTrip(req *http.Request) (*http.Response, error) {
 // gzipReaders saves 40 kB of garbage a call. HQ's leader gets thousands a second, most of them far smaller than that.
 var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
+// unpacked gives its reader back at the end of the body, since the call may then wait for long.
+type unpacked struct{ reader *gzip.Reader }
+
+func (u *unpacked) Read(p []byte) (int, error) {
+	if u.reader == nil {
+		return 0, io.EOF
+	}
+	n, err := u.reader.Read(p)
+	if errors.Is(err, io.EOF) {
+		_ = u.Close()
+	}
+	return n, err
+}
+
+func (u *unpacked) Close() error {
+	if u.reader != nil {
+		gzipReaders.Put(u.reader)
+		u.reader = nil
+	}
+	return nil
+}
+
 // uncompressing leaves handlers to bound what they read, as they must for any body.
 func uncompressing(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.TLS != nil && len(r.TLS.PeerCertificates) > 0 && r.Header.Get("Content-Encoding") == "gzip" {
-			plain := gzipReaders.Get().(*gzip.Reader)
-			defer gzipReaders.Put(plain)
-			if err := plain.Reset(r.Body); err != nil {
+			plain := &unpacked{reader: gzipReaders.Get().(*gzip.Reader)}
+			defer plain.Close()
+			if err := plain.reader.Reset(r.Body); err != nil {
 				WriteError(w, Errorf(http.StatusBadRequest, "read request: %v", err))
 				return
 			}

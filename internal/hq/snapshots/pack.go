@@ -33,7 +33,7 @@ var ErrNotOurs = errors.New("the snapshot is damaged, or is another cluster's")
 
 // The options are constants, so neither fails. Both may be shared.
 var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(mostStretch))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 )
 
