@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -86,5 +87,29 @@ func TestGroupWithUnevenListsYieldsOnlyWholeReports(t *testing.T) {
 	got := slices.Collect(r.AllNodes())
 	if want := []Node{{ID: "p01/l01/n1", Boot: 7, Seq: 1, Default: Track{LoadMillis: 3}}}; !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, want %+v", got, want)
+	}
+}
+
+// BenchmarkReadReport reads what an agent says at rest of 40 nodes, which have three beacons between them.
+func BenchmarkReadReport(b *testing.B) {
+	var single Report
+	for i := range 40 {
+		n := Node{ID: fleet.NodeID(fmt.Sprintf("p01/l%02d/n%d", i/5, i%5)), Boot: rand.Uint64(), Seq: 9, Build: "v6.0.0", Runners: "onnx"}
+		n.Beacon, n.Counted = Beacon(1<<62+i%3), Beacon(1<<62+i/3%3)
+		n.Default = Track{Epoch: 1000, Serving: "v2", Second: "v1", State: Current, Parts: PartsJudged, LoadMillis: 1234}
+		single.Nodes = append(single.Nodes, n)
+	}
+	whole, renewed := single, single
+	renewed.GroupNodes(whole.GroupNodes(nil))
+	for name, r := range map[string]Report{"whole": whole, "renewed": renewed} {
+		text, _ := json.Marshal(r)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if err := json.Unmarshal(text, new(Report)); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(text)), "bytes")
+		})
 	}
 }

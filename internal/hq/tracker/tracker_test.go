@@ -158,6 +158,12 @@ func BenchmarkLeader(b *testing.B) {
 			w.tracker.Step(w.state, w.now)
 		}
 	})
+	b.Run("summary", func(b *testing.B) {
+		w.tracker.Summary(w.state, w.now)
+		for b.Loop() {
+			w.tracker.Summary(w.state, w.now)
+		}
+	})
 	b.Run("status", func(b *testing.B) {
 		for b.Loop() {
 			must[api.FleetView](b)(w.tracker.Status(w.state, fleet.Everything, w.now))
