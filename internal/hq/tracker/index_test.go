@@ -126,3 +126,10 @@ func TestABriefStatusKeepsTheTotalsAndAllThatNeedsAttention(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+// KeepAssessments makes the last ones stand, as they do for a moment in a large fleet.
+func (t *Tracker) KeepAssessments() {
+	for _, w := range t.watches {
+		w.wave.last.next = forever
+	}
+}

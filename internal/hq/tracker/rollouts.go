@@ -71,7 +71,8 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, holds []api.Hold
 	if !r.Phase.Active() {
 		return view
 	}
-	a, targets := t.assess(s, r, now), s.Targets[r.Version]
+	a, _ := t.lately(s, r, now)
+	targets := s.Targets[r.Version]
 	view.Blockers, view.Blocked, view.NeedsApproval = a.blockers(), a.blocked, r.NeedsApproval()
 	view.Awaited = a.awaited > 0 && a.silence == 0
 	d := t.judge(s, r, a, now)

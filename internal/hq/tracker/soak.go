@@ -20,6 +20,8 @@ type waveWatch struct {
 	soaked time.Duration
 	// kept has when this leader last saw each line wait for a start that HQ withheld.
 	kept map[fleet.LineID]time.Duration
+	// last is the latest look at its required nodes.
+	last lastAssessment
 	// shown has the required nodes that this leader has seen run the candidate in the wave.
 	shown map[fleet.NodeID]bool
 }

@@ -36,7 +36,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 	var advances []rollout.Request
 	evidence := map[plan.Version]*gate.Evidence{}
 	for _, r := range s.Active() {
-		a := t.assess(s, r, now)
+		a, present := t.lately(s, r, now)
 		w := t.watch(r)
 		w.wave.tick(a.lines, now)
 		w.pace.tick(now)
@@ -47,7 +47,11 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 			w.wave.began = now
 		}
 		decision := t.judge(s, r, a, now)
-		if decision.Outcome == gate.Advance && r.Wave() > 0 {
+		if decision.Outcome != gate.Wait && !present {
+			a = t.reassess(s, r, now)
+			decision = t.judge(s, r, a, now)
+		}
+		if renewed := !w.gate.outdated && w.gate.next == now+w.gate.pause; decision.Outcome == gate.Advance && r.Wave() > 0 && !renewed {
 			// Only the counts that came with the fresh reports may pass a wave.
 			t.renew(s, r, now)
 			decision = t.judge(s, r, a, now)

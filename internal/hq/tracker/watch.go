@@ -36,11 +36,13 @@ type watch struct {
 	gate struct {
 		gate.Decision
 		// given is what the state of that seq and roster says of the rollout.
-		given       gate.Input
-		rollout     *rollout.Rollout
-		roster      *fleet.File
-		seq         uint64
-		outdated    bool
+		given    gate.Input
+		rollout  *rollout.Rollout
+		roster   *fleet.File
+		seq      uint64
+		outdated bool
+		// hurried says that next has been brought forward.
+		hurried     bool
 		next, pause time.Duration
 		// unheard says that this leader has yet to get counts that the plants have, so its evidence would deny their parts.
 		unheard bool
@@ -137,7 +139,7 @@ func (t *Tracker) renew(s *rollout.State, r *rollout.Rollout, now time.Duration)
 	in := t.gateInput(s, r, now)
 	w.gate.Decision = w.pool.Decide(in)
 	w.gate.Evidence.References = gate.ReferencesFound(in)
-	w.gate.seq, w.gate.outdated = s.Seq, false
+	w.gate.seq, w.gate.outdated, w.gate.hurried = s.Seq, false, false
 	w.gate.unheard = in.Awaited != "" || len(in.Unheard) > 0 && w.pool.Len() == 0
 	w.gate.pause = t.gatePause(w)
 	w.gate.next = now + w.gate.pause
@@ -146,7 +148,7 @@ func (t *Tracker) renew(s *rollout.State, r *rollout.Rollout, now time.Duration)
 // gatePause shares the time for gates evenly among the rollouts, and the large ones get what the small ones leave.
 // So no rollout waits longer than one that had all their tallies.
 func (t *Tracker) gatePause(w *watch) time.Duration {
-	const pausePerTally, longestPause = 100 * time.Microsecond, 10 * time.Second
+	const pausePerTally, longestPause = 400 * time.Microsecond, 10 * time.Second
 	tallies := 0
 	for _, other := range t.watches {
 		tallies += min(w.pool.Len(), other.pool.Len())
