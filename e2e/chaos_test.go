@@ -26,8 +26,8 @@ func TestShortChaosRunKeepsEveryPromise(t *testing.T) {
 	t.Cleanup(func() { checkLogs(t, dir) })
 	out := runCommand(t, exec.CommandContext(t.Context(), binary, "lab", "chaos", "--seed", "1", "--duration", "25s", "--dir", dir), 0)
 	t.Log(out.stdout)
-	if left, _ := os.ReadDir(dir); strings.Count(out.stdout, "\nheld ") != 7 || len(left) > 0 {
-		t.Fatalf("want seven promises held and no files left, got %v", left)
+	if left, _ := os.ReadDir(dir); strings.Count(out.stdout, "\nheld ") != 8 || len(left) > 0 {
+		t.Fatalf("want eight promises held and no files left, got %v", left)
 	}
 }
 

@@ -67,6 +67,16 @@ func (l *Lab) Cut(ctx context.Context, target string, direction Direction, style
 	return l.network(l.layout.WAN).Cut(ctx, cut)
 }
 
+// CutFrom parts a replica from one plant alone, as a firewall's rule may. Healing the replica ends it.
+func (l *Lab) CutFrom(ctx context.Context, replica string, plant fleet.PlantID, style Style) error {
+	cut, err := newCut(replica+"/("+string(plant)+")", []fleet.Scope{fleet.Scope(replica)}, Both, style)
+	if err != nil {
+		return err
+	}
+	cut.From = fleet.Scope(plant)
+	return l.network(l.layout.WAN).Cut(ctx, cut)
+}
+
 // Split parts some replicas from the rest of HQ, or with lab.lan some of a plant's processes from the rest of that plant.
 // The plant links still reach both sides. Healing HQ or the plant ends it.
 func (l *Lab) Split(ctx context.Context, style Style, side ...string) error {

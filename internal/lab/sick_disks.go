@@ -26,7 +26,7 @@ var (
 )
 
 // SlowDisk holds up each write of a model's chunk. Syncs succeed.
-var SlowDisk = DiskFault{"pwrite64", "delay_enter=20s"}
+var SlowDisk = DiskFault{"pwrite64", "delay_enter=40s"}
 
 // ErrNoTracer means that strace is missing, or that this user may not attach it to the lab's processes.
 var ErrNoTracer = errors.New("disk faults need strace, and the right to trace")

@@ -72,6 +72,7 @@ type run struct {
 	mu     sync.Mutex
 	busy   map[string]bool
 	result Result
+	goals  []check.Goal
 	// revoked has what HQ has acknowledged as revoked in each plant.
 	revoked map[fleet.PlantID]plan.Revocations
 }
@@ -104,7 +105,7 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 	if trouble = errors.Join(trouble, r.searchDisks()); trouble != nil {
 		r.result.Trouble = trouble.Error()
 	}
-	if r.result.Findings = r.record.Findings(); !r.result.Passed() {
+	if r.result.Findings = append(r.record.Findings(), r.record.Slowness(r.goals)); !r.result.Passed() {
 		return r.result, nil
 	}
 	r.result.Kept = ""
@@ -128,6 +129,9 @@ func (r *run) underLoad(ctx context.Context) (err error) {
 	stopRevoking()
 	if stopOperators(); err == nil {
 		err = r.strainHQsDisks(ctx)
+	}
+	if err == nil {
+		err = r.slowDown(ctx)
 	}
 	if err == nil {
 		err = r.close(ctx)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,9 @@ type desk struct {
 	stormy atomic.Bool
 	// holding keeps them from all that would move or end a rollout.
 	holding atomic.Bool
-	calls   atomic.Int64
+	// lanCap has their fleet files cap p01's LAN.
+	lanCap atomic.Bool
+	calls  atomic.Int64
 	// whole is when the fleet was last seen to be whole.
 	whole atomic.Int64
 	// epoch is the one that was read last.
@@ -62,20 +65,26 @@ func newDesk(r *run) (*desk, error) {
 
 // newRelease writes a model name's next version, and removes the files of one that nobody will publish any more.
 func (d *desk) newRelease(random *rand.Rand, of fleet.ModelName, recall float64, overrides []runtime.Override) (release, error) {
-	d.shelf.Lock()
-	defer d.shelf.Unlock()
-	name := func(i int) string { return string(lab.VersionOf(of, i+2)) }
-	folder := func(i int) string { return filepath.Join(d.lab.Dir(), "releases", name(i)) }
-	i, canary := len(d.releases[of]), pick(random, canaries)
+	canary := pick(random, canaries)
 	waves := []check.Wave{{On: canary, Shadow: true}, {On: canary}, {On: "p01"}, {On: fleet.Everything, FallbackKeepers: oddLine}}
 	if of != "" {
 		waves = productWaves(random)
 	}
+	return d.newReleaseOf(modelSize, of, recall, overrides, waves[random.IntN(len(waves)):])
+}
+
+// newReleaseOf is newRelease with a given size and waves.
+func (d *desk) newReleaseOf(size int64, of fleet.ModelName, recall float64, overrides []runtime.Override, waves []check.Wave) (release, error) {
+	d.shelf.Lock()
+	defer d.shelf.Unlock()
+	name := func(i int) string { return string(lab.VersionOf(of, i+2)) }
+	folder := func(i int) string { return filepath.Join(d.lab.Dir(), "releases", name(i)) }
+	i := len(d.releases[of])
 	next := release{Release: check.Release{
-		Version: plan.Version(name(i)), Name: of, Time: clock.Now(), Model: model(name(i), recall), Waves: waves[random.IntN(len(waves)):],
+		Version: plan.Version(name(i)), Name: of, Time: clock.Now(), Model: model(name(i), recall), Waves: waves,
 	}}
 	next.Model.Overrides = append(next.Model.Overrides, overrides...)
-	err := errors.Join(os.RemoveAll(folder(i-10)), runtime.WriteSim(folder(i), next.Model, modelSize))
+	err := errors.Join(os.RemoveAll(folder(i-10)), runtime.WriteSim(folder(i), next.Model, size))
 	if err == nil {
 		next.upload, err = modelstore.Scan(folder(i))
 	}
@@ -135,6 +144,9 @@ func (d *desk) change(ctx context.Context, action api.Action, r release, guarded
 	case api.ActionApplyFleet:
 		c.Version = ""
 		text := fleetText(replicasFor(d.Seed), 7+int(d.calls.Load()%3))
+		if d.lanCap.Load() {
+			text = strings.Replace(text, "id: p01\n", "id: p01\n    lan_cap: "+treeLANCap+"\n", 1)
+		}
 		result, err = d.hq.ApplyFleet(ctx, api.FleetRequest{Options: options, ShortenRetention: true, File: api.File{Name: "fleet.yaml", Text: text}})
 	default:
 		result, err = d.hq.Steer(ctx, hqclient.Verb(action), r.Version, options)

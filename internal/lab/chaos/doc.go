@@ -18,6 +18,9 @@
 // A replica's disk is then full, hung and failing in turn, alone or while another returns on an old or empty one. That
 // needs strace.
 //
+// A larger version then goes down p01's tree past a slow disk, while an agent, a replica and a node are throttled. Once it
+// serves, it meets an overload on throttled nodes, slows down on one line and outgrows its memory on another.
+//
 // The run closes with a rollout to every node, a cold start, a rollback with a revoked token at a stale replica, the real
 // one at a deposed leader, and the rollback of a product that is not loaded. Meanwhile one name is broken for good, products
 // come in repeating trays, and an older version must stand in for a frame. Last, all of HQ goes back to old or empty
@@ -38,6 +41,7 @@
 //   - Lines and parts: a part finds no node serving, or a part id or image goes up a link or into a replica's folder.
 //     An unannounced changeover excuses a node until its first verdict, for at most 9 s.
 //   - Products: a part is judged by another name's version, or by one that its node has reported as out of service.
+//   - Slowness: a sound node lacks that version after two minutes, or a line is not back at full speed with it that long after its trouble.
 //   - Revocations: after a storm, HQ or some machine's disk lacks that of a plant's token or machine.
 //   - Labels: an acknowledged one is missing from either agent's disk.
 package chaos

@@ -24,6 +24,7 @@ type Event struct {
 	ColdStart  *ColdStart          `json:"cold_start,omitempty"`
 	Attempt    *traffic.Attempt    `json:"attempt,omitempty"`
 	Changeover *traffic.Changeover `json:"changeover,omitempty"`
+	Goal       *Goal               `json:"goal,omitempty"`
 	// Broken is an attempt under a name whose only version never loads.
 	Broken *traffic.Attempt `json:"broken,omitempty"`
 	// Unjudged is a part that got no verdict.

@@ -16,6 +16,8 @@ type Cut struct {
 	Side []fleet.Scope `json:"side"`
 	// Within, if set, limits the cut to the paths that have both ends in it.
 	Within fleet.Scope `json:"within,omitempty"`
+	// From, if set, limits it to the paths that have one end there.
+	From fleet.Scope `json:"from,omitempty"`
 	// In and Out say whether bytes are held on their way into the side, and out of it.
 	In  bool `json:"in"`
 	Out bool `json:"out"`
@@ -31,7 +33,8 @@ func (c Cut) inside(host Host) bool {
 }
 
 func (c Cut) crosses(p path) bool {
-	return c.inside(p.from) != c.inside(p.to) && (c.Within == "" || c.Within.Covers(p.from.Name) && c.Within.Covers(p.to.Name))
+	reaches := c.From == "" || c.From.Covers(p.from.Name) || c.From.Covers(p.to.Name)
+	return reaches && c.inside(p.from) != c.inside(p.to) && (c.Within == "" || c.Within.Covers(p.from.Name) && c.Within.Covers(p.to.Name))
 }
 
 func (c Cut) holds(p path) bool {

@@ -38,9 +38,9 @@ const (
 	SlowFrame = 1500 * time.Millisecond
 	// HeavyFrame is how much longer it takes over one that starts with H.
 	HeavyFrame = 40 * time.Millisecond
-	// LeakyFrame is how much longer it takes over every image, once it has had one that starts with L.
+	// LeakyFrame is how much longer it takes over every image, once it has had one that is L and its seed.
 	LeakyFrame = 400 * time.Millisecond
-	// GrowsFor is after how many more images it dies, as for want of memory, once it has had one that starts with M.
+	// GrowsFor is after how many more images it dies, as for want of memory, once it has had one that is M and its seed.
 	GrowsFor = 20
 )
 
@@ -84,8 +84,15 @@ func (m *simModel) Judge(ctx context.Context, part string, frame *Frame) (Result
 	if len(image.Data) == 0 {
 		return Result{}, fmt.Errorf("%w: the image is empty", ErrBadInput)
 	}
-	if m.oddFrames && string(image.Data) == "U"+m.Seed {
-		return Result{}, fmt.Errorf("%w: the model cannot read this image, as its odd_frames says", ErrBadInput)
+	if m.oddFrames && string(image.Data[1:]) == m.Seed {
+		switch image.Data[0] {
+		case 'U':
+			return Result{}, fmt.Errorf("%w: the model cannot read this image, as its odd_frames says", ErrBadInput)
+		case 'L':
+			m.leaks.Store(true)
+		case 'M':
+			m.partsLeft.Store(GrowsFor)
+		}
 	}
 	if err := m.running.take(ctx, dueOf(ctx), func() error { return m.work(ctx, image.Data[0]) }); err != nil {
 		return Result{}, err
@@ -111,10 +118,6 @@ func (m *simModel) work(ctx context.Context, first byte) error {
 	case m.oddFrames && first == 'P':
 		m.crashed.Store(true)
 		return fmt.Errorf("%w %w", ErrCrashed, ErrMidPart)
-	case m.oddFrames && first == 'L':
-		m.leaks.Store(true)
-	case m.oddFrames && first == 'M':
-		m.partsLeft.Store(GrowsFor)
 	case m.oddFrames && first == 'H':
 		takes += HeavyFrame
 	case m.oddFrames && first == 'S':

@@ -50,7 +50,7 @@ type Override struct {
 	// JudgeCrashes lets the model load, and crash when it is asked to judge.
 	JudgeCrashes *bool `json:"judge_crashes,omitempty"`
 	// OddFrames makes the model slow on an image that starts with S or H, and crash on one that starts with P.
-	// It cannot read one that is U and its seed. One that starts with L slows it down until its next load, and M makes it grow.
+	// It cannot read one that is U and its seed. L and its seed slows it down until its next load, and M and its seed makes it grow.
 	OddFrames *bool `json:"odd_frames,omitempty"`
 }
 
