@@ -239,7 +239,7 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 		return api.Explanation{}, err
 	}
 	r := s.Rollouts[v]
-	e := api.Explanation{RolloutStatus: view, Gate: criteriaOf(r)}
+	e := api.Explanation{RolloutStatus: view, Gate: criteriaOf(r), Variants: rollout.DescribeVariants(s, r.Version)}
 	e.Decisions = slices.DeleteFunc(s.Entries(v, 0, mostDecisions), func(entry *api.Entry) bool { return entry.Epoch < r.Since })
 	if r.Phase.Active() && r.Wave() == 0 {
 		e.Soak = seconds(r.Spec.Soak(1))

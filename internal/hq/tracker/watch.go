@@ -172,6 +172,7 @@ func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Durat
 		}
 		line.Loaded = w.references[line.ID].Outcome == health.ReferencesScoring && t.hasLoaded(s, line.ID, r.Version, now)
 		line.Idle, line.Unlabelled = w.pace.standing(line.ID, w.wave.age(now), now)
+		line.OwesVariants = line.OwesVariants && !t.variantsCovered(r.Release, line.ID)
 		line.BadFrames = hasBadFrames(s, w.model.On(line.ID))
 		if line.First <= r.Wave() {
 			line.Unheard = !w.pooled[line.ID.Plant()] && !t.hasCounts(s, line.ID.Plant(), now)

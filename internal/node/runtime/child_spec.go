@@ -53,7 +53,7 @@ func validRuntime(name string) bool {
 }
 
 func readChild(root yamlfile.Value, text []byte) *childSpec {
-	f := root.Fields("runtime", "runner", "file", "decoder", "input", "inputs", "output", "return", "overrides", "tags", "random", "options")
+	f := root.Fields("runtime", "runner", "file", "decoder", "input", "inputs", "output", "return", "overrides", "tags", "random", "options", "variants")
 	return readChildVariants(f, text)
 }
 
