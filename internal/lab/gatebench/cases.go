@@ -90,6 +90,8 @@ type scenario struct {
 	// one of its own. With onlyLastNode, the candidate is worse only there.
 	nodes                  int
 	variants, onlyLastNode bool
+	// mixed is the fleet of five kinds.
+	mixed bool
 	// outlastsPause lets a paused rollout run on, for a figure that asks whether it is rolled back later.
 	outlastsPause bool
 }

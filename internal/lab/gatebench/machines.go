@@ -15,7 +15,9 @@ func (s *scenario) machinesOf(line fleet.LineID) []gate.Machine {
 	all := make([]gate.Machine, s.nodes)
 	for i := range all {
 		all[i].Node = fleet.NodeID(fmt.Sprintf("%s/n%d", line, i+1))
-		if s.variants && i == s.nodes-1 {
+		if s.mixed {
+			all[i].Variant = kindOf(line, i)
+		} else if s.variants && i == s.nodes-1 {
 			all[i].Variant = oddVariant
 		} else if s.variants {
 			all[i].Variant = usualVariant

@@ -102,6 +102,7 @@ func realisticRows() (rows []row) {
 		t := table{looks: looks}
 		t.wrongDecisions()
 		t.times()
+		t.mixedKinds()
 		rows = append(rows, t.rows...)
 	}
 	return rows

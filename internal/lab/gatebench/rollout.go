@@ -69,6 +69,8 @@ func (w *world) start(waves ...rollout.WaveSpec) {
 	s := *twoSlotFleet()
 	if w.oneSlot {
 		s = *oneSlotFleet()
+	} else if w.mixed {
+		s = *mixedFleet()
 	}
 	s.Paces = rollout.ByTrack[rollout.Pace]{"": {}}
 	for _, p := range w.plants {

@@ -157,7 +157,7 @@ func (w *world) look(in *gate.Input) gate.Decision {
 		}
 	}
 	if w.realistic {
-		*in = w.hq.GateInput(w.hq.Rollouts[candidate])
+		*in = w.gateInput()
 	} else {
 		in.Holds, in.Lifted = w.hq.HoldsOn(w.release)
 	}

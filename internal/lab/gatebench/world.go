@@ -208,6 +208,9 @@ func (w *world) advance() {
 
 // worse reports whether the candidate has its own recall on the line at present.
 func (w *world) worse(l *line) bool {
+	if w.mixed && kindOf(l.id, nodesPerLine-1) != rareKind {
+		return false
+	}
 	return w.now >= w.soundUntil && (w.bad == "" || w.bad.Covers(string(l.id)))
 }
 
