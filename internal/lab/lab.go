@@ -10,7 +10,7 @@
 //	checked, err := w.Verdicts.Finish()
 //
 // Such a lab dies with the process that started it, even on SIGKILL. Any number may start at once, since each claims its
-// own ports outside the ephemeral range. A node runs with GOMAXPROCS=2, or 1 in fleets of over 500, and a replica with 4.
+// own ports outside the ephemeral range. A node runs with GOMAXPROCS=2, or 1 in fleets of over 50, and a replica with 4.
 package lab
 
 import (

@@ -21,7 +21,8 @@ const (
 	// firstClaim is the descriptor of the first port claim that the keeper inherits.
 	firstClaim = 3
 	// crowd is the number of nodes above which each gets one core, which keeps 3,000 well under the usual 32,768 threads.
-	crowd = 500
+	// With more, each part would wake a second thread to look for work, on cores that other nodes need.
+	crowd = 50
 	// crowdNice keeps HQ, agents and links, which have machines of their own in a real fleet, from queueing behind shared processes.
 	crowdNice = 19
 )

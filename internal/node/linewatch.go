@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
 )
@@ -67,17 +67,10 @@ func (n *node) recallLimits() guidances {
 // sendCounts feeds the tracks' watches at both agents, and follows their limits. An agent knows a line's alarms only from
 // these calls, and waits for one that repeats a new alarm. So the node calls twice at its start, and again after such news.
 func (n *node) sendCounts(ctx context.Context, all guidances) {
-	rounds := time.NewTicker(linewatch.CountEvery)
-	defer rounds.Stop()
 	n.sendRound(ctx, all)
-	for {
+	for running := true; running; running = clock.SleepToBeat(ctx, linewatch.CountEvery) {
 		if n.sendRound(ctx, all) {
 			n.sendRound(ctx, all)
-		}
-		select {
-		case <-rounds.C:
-		case <-ctx.Done():
-			return
 		}
 	}
 }

@@ -39,7 +39,9 @@ func (n *node) catchUp(now time.Duration) {
 // Each part puts that off, so the timer wakes only a node that has nothing to do. It needs n.mu.
 func (n *node) stayAwake(now time.Duration) {
 	n.awake = now
-	n.timer.Reset(min(n.orders.Wake-now, swap.FreezeGap/2))
+	// A little less than that brings an idle node's wakings onto the beat of its chores.
+	const pause = swap.FreezeGap / 2
+	n.timer.Reset(min(n.orders.Wake-now, max(clock.UntilBeat(now, pause), pause*4/5)))
 }
 
 // lookForFreeze is what the timer and each part do first.

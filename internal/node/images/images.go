@@ -148,7 +148,7 @@ func (h *Store) Run(ctx context.Context) {
 	defer copier.Wait()
 	copier.Go(func() { h.copyOffers(ctx) })
 	next := h.load() + 1
-	tidy := time.NewTicker(tidyEvery)
+	tidy := time.NewTimer(tidyEvery)
 	defer tidy.Stop()
 	for failing := false; ; {
 		select {
@@ -156,6 +156,7 @@ func (h *Store) Run(ctx context.Context) {
 			return
 		case <-tidy.C:
 			h.makeRoom(0)
+			tidy.Reset(clock.UntilBeat(clock.Now(), tidyEvery))
 		case q := <-h.queue:
 			began := clock.Now()
 			err := h.write(next, q)

@@ -72,7 +72,7 @@ func (s *Survey) Run(ctx context.Context) {
 			}
 			s.store(programs)
 		}
-		if !clock.Sleep(ctx, surveyInterval) {
+		if !clock.SleepToBeat(ctx, surveyInterval) {
 			return
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"time"
+
+	"kestrel/internal/platform/clock"
 )
 
 // ErrReplaced means that a path now leads to another folder, as when a disk is mounted over it.
@@ -30,14 +32,7 @@ func WhileInPlace(ctx context.Context, dir string, work func(context.Context) er
 	defer stop(nil)
 	// A hung disk can hold this goroutine in Stat, so nothing waits for it.
 	go func() {
-		ticker := time.NewTicker(time.Second)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticker.C:
-			}
+		for clock.SleepToBeat(ctx, time.Second) {
 			if now, err := os.Stat(dir); err == nil && !os.SameFile(before, now) {
 				stop(ErrReplaced)
 			}

@@ -184,6 +184,7 @@ func (l *Ledger) countLabels(entries []part.Entry, end seglog.Position) error {
 		return err
 	}
 	l.counting.Lock()
+	defer l.alarms.noteLabels()
 	defer l.counting.Unlock()
 	for _, e := range entries {
 		if err := l.noteSegments(e.Part, l.state.Labels.Segment, end.Segment); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -11,6 +12,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/clock"
 )
 
 // isOver reports whether the plan has left a trial's release behind on every line.
@@ -30,6 +32,8 @@ type alarms struct {
 	pending chan decision
 	// proofs has the counts behind each rollback that was raised on a loss.
 	proofs map[plan.Version]health.Proof
+	// labelled says that labels have been counted since the last look.
+	labelled chan struct{}
 }
 
 type decision struct {
@@ -39,7 +43,7 @@ type decision struct {
 }
 
 func newAlarms() *alarms {
-	return &alarms{raised: map[plan.Local]bool{}, pending: make(chan decision, 64), proofs: map[plan.Version]health.Proof{}}
+	return &alarms{raised: map[plan.Local]bool{}, pending: make(chan decision, 64), proofs: map[plan.Version]health.Proof{}, labelled: make(chan struct{}, 1)}
 }
 
 // raise queues a decision once. One that finds the queue full is raised again later.
@@ -78,7 +82,34 @@ func (a *alarms) deliver(ctx context.Context, decide func(plan.Local, string)) {
 	}
 }
 
-// check acts on the evidence. Call it about once a second. It waits for a replay or a backlog, which has yet to reach the corrections.
+// noteLabels has the evidence looked at without waiting for the tick.
+func (a *alarms) noteLabels() {
+	select {
+	case a.labelled <- struct{}{}:
+	default:
+	}
+}
+
+// keepLooking looks after each batch of labels, and at each tick. A look that has no news changes nothing, and the gate's
+// tests hold however often they are read.
+func (a *alarms) keepLooking(ctx context.Context, look func()) {
+	// A stream of single labels must not take over a tenth of a core.
+	const restFactor = 10
+	for ctx.Err() == nil {
+		began := clock.Now()
+		look()
+		took, next := clock.Now()-began, time.NewTimer(tick)
+		select {
+		case <-a.labelled:
+			clock.Sleep(ctx, min(tick, restFactor*took)-(clock.Now()-began))
+		case <-next.C:
+		case <-ctx.Done():
+		}
+		next.Stop()
+	}
+}
+
+// check acts on the evidence. It waits for a replay or a backlog, which has yet to reach the corrections.
 func (l *Ledger) check() {
 	p := l.plan.Load()
 	if p == nil {
