@@ -6,7 +6,7 @@
 //
 // Rollback runs from the start of the command's process until a camera last gets a verdict of the bad version, which
 // every node was serving as a candidate. With over 48 nodes a core, lines get a tenth of their parts while all nodes
-// start or take a version, but the rollback always has full traffic. Nodes on lines without traffic are accounted for by
+// start. Rollouts and rollbacks have full traffic. Nodes on lines without traffic are accounted for by
 // HQ's confirmations, by one part each afterwards and, in shared processes, by the time of the switch in their logs.
 //
 // Delivery runs from the start of the command's process until HQ knows that the last node has the verified model, so it

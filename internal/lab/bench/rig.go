@@ -119,7 +119,7 @@ func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize
 	cameras := r.thinTraffic(r.shapeTraffic(l.Traffic()))
 	cameras.Thin = r.thin.Load
 	if r.crowded() {
-		r.Logf("this machine is crowded, so lines get a tenth of their parts while all nodes start or take a new version")
+		r.Logf("this machine is crowded, so lines get a tenth of their parts while all nodes start")
 		r.thin.Store(true)
 	}
 	if r.Watched, err = l.Watch(options.Model, cameras); err != nil {
@@ -148,7 +148,7 @@ func (r *rig) untilBreach(ctx context.Context, measure func(context.Context, *ri
 	})
 }
 
-// crowded reports whether so many nodes share each core that it takes them seconds to start or load together.
+// crowded reports whether so many nodes share each core that it takes them seconds to start together.
 // Under full traffic, the parts that piled up meanwhile would use up the cameras' open files.
 func (s Setup) crowded() bool {
 	const nodesPerCore = 48

@@ -140,7 +140,6 @@ func (b Rollback) once(ctx context.Context, r *rig, cpu *cpuMeter, n int) (run R
 	// Thousands of nodes that download and load at the same moment can swamp one machine. The result counts what that
 	// costs. During the rollback itself, a stalled line voids the figure, unless the nodes' logs vouch for it.
 	r.Verdicts.Overloaded.Store(true)
-	r.thin.Store(b.crowded())
 	if _, err := cpu.lap(ctx); err != nil {
 		return run, err
 	}
@@ -181,7 +180,6 @@ func (b Rollback) once(ctx context.Context, r *rig, cpu *cpuMeter, n int) (run R
 	}
 
 	r.Verdicts.Overloaded.Store(true)
-	r.thin.Store(b.crowded())
 	if victims != nil {
 		run.FaultMS = milliseconds(start - struck)
 		err = b.revive(ctx, r, victims)
@@ -207,7 +205,7 @@ func (b Rollback) serveEverywhere(ctx context.Context, r *rig, bad plan.Version,
 		return err
 	}
 	clock.Sleep(ctx, rest)
-	if err := r.awaitFullTraffic(ctx); err != nil {
+	if err := r.awaitCalm(ctx); err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(r.nodes(), func(node fleet.NodeID) bool { return !r.Verdicts.Serves(node, bad, 0) }); i >= 0 {
