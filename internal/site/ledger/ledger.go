@@ -287,7 +287,7 @@ func (l *Ledger) Counted(node fleet.NodeID) health.Beacon { return l.freshness.c
 func (l *Ledger) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { l.alarms.deliver(ctx, l.Decide) })
-	wg.Go(func() { everyTick(ctx, l.check) })
+	wg.Go(func() { l.alarms.keepLooking(ctx, l.check) })
 	wg.Go(func() { everyTick(ctx, func() { l.refill(ctx) }) })
 	wg.Go(func() { everyTick(ctx, func() { l.recount(ctx) }) })
 	wg.Go(func() { publishAfterLabels(ctx, l) })
