@@ -53,9 +53,13 @@ var coverScenarios = map[string]func(s *shop){
 	"a line's last node tries no new version": func(s *shop) {
 		s.open(1, 2, 2)
 		s.start(s.publish(kills), "{on: [p2]}", "off")
+		// The plan arrives and the model does not, or a load could begin while the line still has both nodes.
+		s.runFor(150 * time.Millisecond)
+		s.cutOff(s.line[0].plant, true)
 		// It has saved the plan by now, so its line mate may move on under it.
-		s.runFor(1100 * time.Millisecond)
+		s.runFor(950 * time.Millisecond)
 		s.line[1].kill()
+		s.cutOff(s.line[0].plant, false)
 		s.runFor(time.Minute)
 		if r := s.line[0].report(); len(s.killed) > 0 || r.State != health.Refused {
 			s.fail("%d nodes died, and the last is %s", len(s.killed), r.State)
