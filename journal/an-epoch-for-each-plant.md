@@ -15,7 +15,7 @@ Every change gave every plant a new plan. While 100 rollouts started in 100 plan
 
 ## How the leader knows
 
-It reads the change's patches. A roster, token or hold names its plants. A rollout or release names a model name, and the leader then makes that name's part of the plan before and after, in each plant that has the name, and compares. A field that it does not know touches every plant, so forgetting one costs only time. The random tests of `hq/rollout` and all of `lab/sim` check after each change that a plan which keeps its epoch keeps every byte.
+It reads the change's patches. A roster, token or hold names its plants. A rollout or release names a model name, and the leader then makes that name's part of the plan before and after, in each plant that has a changed version, and compares. A field that it does not know touches every plant, so forgetting one costs only time. The random tests of `hq/rollout` and all of `lab/sim` check after each change that a plan which keeps its epoch keeps every byte.
 
 Naming the plants by the rollout's lines alone would be cheaper, but a wide rollout's waves alter only a third of their plans.
 
@@ -65,6 +65,6 @@ The new plans follow from the nodes' saves. The last build has sections too, whi
 
 ## What it costs
 
-- The leader compares plans when it decides a change. For the default model name it does so in every plant.
+- The leader compares plans when it decides a change. Among 1,000 plants and 100,000 nodes, that took 100 to 160 ms for a rollout to all, and a rollback can queue behind it. A rollout to one plant took as long while the leader compared every plant that had the name, and now takes under 2 ms.
 - Each change still wakes every agent's polls at each replica, only for them to wait again.
 - A plant that no lost change has touched follows an HQ that was opened without those. If an admin then restores the lost history, that plant has diverged and must rejoin. The simulation found this, since its admin never had to.

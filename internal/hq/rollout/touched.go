@@ -18,12 +18,20 @@ type reach struct {
 	// plants are touched. Other plants are if their plans differ under one of names.
 	plants map[fleet.PlantID]bool
 	names  map[fleet.ModelName]bool
+	// versions has those whose records or rollouts change, and released the plants whose lists of releases do. The other
+	// plants need no comparison, unless the change has more in it, which wide says.
+	versions map[plan.Version]bool
+	released map[fleet.PlantID]bool
+	wide     bool
 	// held has the scopes of changed holds, by model name. HQ waits there for reports and counts of the hold's epoch.
 	held map[fleet.ModelName][]fleet.Scope
 }
 
 func newReach(before, after *State) *reach {
-	return &reach{before: before, after: after, plants: map[fleet.PlantID]bool{}, names: map[fleet.ModelName]bool{}, held: map[fleet.ModelName][]fleet.Scope{}}
+	return &reach{
+		before: before, after: after, plants: map[fleet.PlantID]bool{}, names: map[fleet.ModelName]bool{},
+		versions: map[plan.Version]bool{}, released: map[fleet.PlantID]bool{}, held: map[fleet.ModelName][]fleet.Scope{},
+	}
 }
 
 // touchedBy returns the plants whose plans the draft alters, or nil for all.
@@ -139,8 +147,12 @@ func (r *reach) addReleases(p *Patch) {
 	addVersions(r, take(&p.FirstGood))
 	for _, group := range take(&p.Good) {
 		r.names[group.Model] = true
+		for _, line := range group.Lines {
+			r.released[line.Plant()] = true
+		}
 	}
 	if moved := take(&p.Past); moved != nil {
+		r.wide = true
 		for _, v := range moved.Versions {
 			r.names[r.before.NameOf(v)] = true
 		}
@@ -157,13 +169,13 @@ func (r *reach) addReleases(p *Patch) {
 	}
 	for _, h := range holds {
 		name := r.after.NameOf(h.Version)
-		r.names[name], r.held[name] = true, append(r.held[name], h.Scope)
+		r.names[name], r.held[name], r.wide = true, append(r.held[name], h.Scope), true
 	}
 }
 
 func addVersions[T any](r *reach, changed map[plan.Version]T) {
 	for v := range changed {
-		r.names[r.after.NameOf(v)] = true
+		r.names[r.after.NameOf(v)], r.versions[v], r.wide = true, true, r.wide || r.after.IsWithdrawn(v)
 		// While HQ has only the name of a withdrawn version, every plan lists it.
 		r.everywhere = r.everywhere || r.after.IsWithdrawn(v) && r.before.NameOf(v) != r.after.NameOf(v)
 	}
@@ -178,19 +190,14 @@ func (r *reach) addNames() {
 	}
 }
 
-// concerned returns the plants whose plans may say something of one of the names.
+// concerned returns the plants whose plans may say something of what has changed under the names.
 func (r *reach) concerned() map[fleet.PlantID]bool {
-	plants := map[fleet.PlantID]bool{}
+	plants, changed := maps.Clone(r.released), maps.Clone(r.versions)
+	for v := range r.versions {
+		maps.Copy(changed, plan.SetOf(r.after.twins(v)...)) // a plan tells which files were published again
+	}
 	for _, s := range [...]*State{r.before, r.after} {
-		for name := range r.names {
-			addPlantsOf(plants, s.Good[name])
-			addPlantsOf(plants, s.RetiredGood[name])
-		}
-		for _, t := range s.Targets {
-			if r.names[t.Model] {
-				addPlantsOf(plants, t.Lines)
-			}
-		}
+		r.addListing(plants, s, func(v plan.Version) bool { return r.wide || changed[v] })
 		for plant, locals := range s.Locals {
 			if slices.ContainsFunc(locals, func(l plan.Local) bool { return r.names[s.NameOf(l.Version)] }) {
 				plants[plant] = true
@@ -201,7 +208,7 @@ func (r *reach) concerned() map[fleet.PlantID]bool {
 		}
 	}
 	// Every plan has the withdrawals of the default name.
-	if r.names[""] {
+	if r.wide && r.names[""] {
 		for _, plant := range r.after.Fleet.Plants {
 			plants[plant.ID] = true
 		}
@@ -212,9 +219,23 @@ func (r *reach) concerned() map[fleet.PlantID]bool {
 	return plants
 }
 
-func addPlantsOf[T any](plants map[fleet.PlantID]bool, lines map[fleet.LineID]T) {
-	for line := range lines {
-		plants[line.Plant()] = true
+// addListing adds the plants that have a changed version of one of the names, as a release or in a rollout.
+func (r *reach) addListing(plants map[fleet.PlantID]bool, s *State, changed func(plan.Version) bool) {
+	for name := range r.names {
+		for _, lines := range [...]map[fleet.LineID][]plan.Release{s.Good[name], s.RetiredGood[name]} {
+			for line, releases := range lines {
+				if r.wide || slices.ContainsFunc(releases, func(release plan.Release) bool { return changed(release.Version) }) {
+					plants[line.Plant()] = true
+				}
+			}
+		}
+	}
+	for v, t := range s.Targets {
+		if r.names[t.Model] && changed(v) {
+			for line := range t.Lines {
+				plants[line.Plant()] = true
+			}
+		}
 	}
 }
 
