@@ -64,7 +64,7 @@ const (
 )
 
 func readSim(root yamlfile.Value) Sim {
-	f := root.Fields("runtime", "seed", "tags", "recall", "false_reject_rate", "load_ms", "judge_ms", "overrides")
+	f := root.Fields("runtime", "seed", "tags", "recall", "false_reject_rate", "load_ms", "judge_ms", "overrides", "variants")
 	s := DefaultSim()
 	s.Seed, s.Tags = f["seed"].Text(""), fleet.ReadTagFilter(f["tags"])
 	s.tune(readTunables(f))
