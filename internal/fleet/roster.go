@@ -7,10 +7,8 @@ import (
 
 // Plant returns the plant with the given id, or nil.
 func (f *Fleet) Plant(id PlantID) *Plant {
-	for i := range f.Plants {
-		if f.Plants[i].ID == id {
-			return &f.Plants[i]
-		}
+	if found := f.only(id); len(found) > 0 {
+		return &found[0]
 	}
 	return nil
 }
@@ -20,11 +18,12 @@ func (f *Fleet) Lines(s Scope) iter.Seq[Line] {
 	key, value, tagged := s.Tag()
 	own := LineID(s).Plant()
 	return func(yield func(Line) bool) {
-		for i := range f.Plants {
-			p := &f.Plants[i]
-			if !tagged && s != Everything && p.ID != own {
-				continue
-			}
+		plants := f.Plants
+		if !tagged && s != Everything {
+			plants = f.only(own)
+		}
+		for i := range plants {
+			p := &plants[i]
 			for j := range p.Lines {
 				l := &p.Lines[j]
 				chosen := s.Touches(string(l.ID)) || tagged && l.Tags[key] == value
