@@ -213,6 +213,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [What the round's fixes cost a rollback](what-the-fixes-cost.md)
 - [Thirty thousand nodes](thirty-thousand-nodes.md)
 - [The leader at 30,000 and 100,000 nodes](the-leader-at-scale.md)
+- [The leader's work follows what changes](the-leader-follows-what-changes.md)
 - [Separate machines, and real power loss](separate-machines.md)
 
 ## Testing
