@@ -41,6 +41,9 @@ The last two rows miss the target of 5% under any such cap, since their lost def
 
 In one run on real processes, with the better model and 5% defects, none of 61 lost defects passed unmarked after the promotion, and 0.92% of the parts were marked.
 
+Three later pairs of runs used two networks that the rule was not tuned on. None of 377 lost defects passed unmarked, against 117 of 374 on release 5. Two of the pairs ended with glare, which took the promoted version's loss to over half; 0 of 97 and 26 of 110 were unmarked then.
+We did not record when each line got its cap, so these runs do not tell the cap's share of the gain from that of the wait for it.
+
 A score is ranked among the node's last 1,000 disagreements. With 200, a flood left a quarter of the very highest unmarked.
 
 ## Marks by score bias the labels

@@ -17,6 +17,8 @@ A shadow ran on half of a line's nodes, rounded down: two of five. The others ke
 | All | 100% | Not built. The serving version would have no watch, and its rollback no node that only has to switch |
 | Send the keeper's frames to a line mate | 100% | Not built. It costs a second copy of a fifth of the frames, for a fifth of the time |
 
+On real processes with five nodes a line, release 5 shipped the equal model in 457, 773, 913 and 966 s, and this rule in 337, 381, 432, 490 and 677 s. One further run of each was held by a false alarm on a class, and has no time. The one under this rule had been in shadow for 670 s by then.
+
 A line of two nodes gains nothing. If the only keeper leaves for maintenance, a taker gives up the shadow.
 
 **The cost.** During a shadow, the serving version is compared with its own baseline on 20% of the parts instead of 60%, for half as long. If it is rolled back just then, four nodes in five mark their verdicts for one load, instead of two.
@@ -51,6 +53,14 @@ We had expected a kept pass to be free, since the bet is valid at any stopping t
 At release 5's rate of errors, no rule was faster. The fitted stake reaches the oracle's 2,320 for a first pass, and so the target, at three to six times the errors. It is also brittle: with a disagreement of 2% it promoted 8% of the versions that lose 1%, where the even stakes promote 84%.
 
 So the target of 2,500 defects stays **missed**. Whoever accepts more errors can already lower `confidence`.
+
+## The estimate of what is left
+
+`rollout plan`, `rollout list` and status share one timeline. It takes the disagreement from the running rollout, or else from the last wave that passed, or else 20%. It had assumed 4%.
+The gate's own shortfall projects the loss seen so far, which early on is noise, so the estimate projects no loss, and only part of a gain.
+
+On real processes the first draft asked for 4,800 more defects of a better model that was about to pass. It had taken "needs none" for "not examined" while the wave waited for something else.
+With that mended, it was within a factor of two at 18%, 57% and 74% of the moments of three runs, and mostly too long. Each lost defect that awaits its second look counts against the version, and adds about a hundred to the estimate. Leaving those out is the next thing to try.
 
 ## A spell of lost labels
 
