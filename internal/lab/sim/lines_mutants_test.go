@@ -31,7 +31,7 @@ var lineMutants = []mutant{
 	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: since, Unwatched: true}", "Since: since}"},
 	{"a node stays on its candidate when its mate goes", "node/swap/serve.go", "c.Version != t.serving && !c.Late", "!c.Late"},
 	{"a first load needs a mate that stays", "node/swap/reasons.go", "{need: situation.oneLineMateIfAny}", "{need: func(situation) int { return 0 }}"},
-	{"a load on a one-slot node proves nothing for the others", "node/swap/line_mates.go", "return !mate.OneSlot && slices.Contains(t.lastSaidBy", "return slices.Contains(t.lastSaidBy"},
+	{"a load on a one-slot node proves nothing for the others", "node/swap/line_mates.go", "return !mate.OneSlot && t.worksOn(", "return t.worksOn("},
 	{"a late network's first answer is not enough", "node/swap/start.go", "n.start.firstHeard+answerPatience", "n.start.firstHeard"},
 	{"an offer of the head's version needs no baseline", "plan/fence/standing.go", "head.Version == r.Version &&", "false &&"},
 	{"an empty disk does not answer", "node/swap/hails.go", "if n.start.empty && !n.start.vouched && (", "if false && ("},

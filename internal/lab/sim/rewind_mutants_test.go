@@ -11,7 +11,7 @@ var rewindMutants = []mutant{
 	{"opening is an entry", "hq/rollout/open.go", "\td.awaitPlants(plants...)\n", "\td.awaitPlants(plants...)\n\td.unrecorded = what == \"\" && len(c.Absent) == 0\n"},
 	{"a buried history's rollbacks stand", "hq/rollout/bury.go", "\td.raise()\n\ttheirs", "\tdead = &State{History: dead.History, Fleet: dead.Fleet}\n\td.raise()\n\ttheirs"},
 	{"a buried history is remembered", "hq/rollout/marks.go", " || slices.Contains(s.BuriedHeads, h)", ""},
-	{"an epoch alone does not show a plan's history", "hq/rollout/marks.go", "at.Mark != 0 && at.Mark != markOf(s.History[i])", "i < 0"},
+	{"an epoch alone does not show a plan's history", "hq/rollout/marks.go", " || at.Mark != 0 && at.Mark != began.Mark", ""},
 	{"a machine takes only a plan that covers its own", "plan/history.go", " && p.Covers(at) }", " }"},
 	{"a stray node hears of rollbacks", "site/relay/polls.go", "a.forStrays.Without(p.Orders)...", "a.forStrays[:0]..."},
 	{"an agent names its stray nodes", "site/relay/history.go", "return points[:min(len(points), maxStrays)]", "return nil"},
