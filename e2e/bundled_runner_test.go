@@ -39,6 +39,8 @@ func TestAVersionBringsItsRunnerAndADamagedOneNeverStarts(t *testing.T) {
 	runner := filepath.Join(model, "run")
 	l.exits(1, "model", "publish", model, "--version", "v2").says("kestrel runner allow")
 	l.exits(2, "runner", "allow", model, "--name", "probe-7", "--reason", "test").says("not a runner's folder")
+	operator := l.configWith(l.OperatorConfig(), l.run("token", "create", "anna", "--role", "operator").stdout)
+	l.exits(1, "runner", "allow", runner, "--name", "probe-7", "--reason", "test", "--config", operator).says("admin")
 	l.run("runner", "allow", runner, "--name", "probe-7", "--reason", "test")
 	l.run("model", "publish", model, "--version", "v2")
 	l.run("runner", "list").says("probe-7", "yes", "v2")

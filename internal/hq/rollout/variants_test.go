@@ -132,6 +132,21 @@ func TestASpareOfAnotherKindMarksItsVerdictsUntilItsVariantHasPassed(t *testing.
 	wantBases(t, commit(t, s, PassVariant{"v1", "orin", "p1"}), "v1", api.VariantPassed, api.VariantInitial)
 }
 
+func TestAHoldAndItsLiftAreForAllVariantsAndPassNone(t *testing.T) {
+	s := shipWithout(t, commit(t, founded(t, grid(1, 1)), withVariants("v3", "orin", "any")), "v3")
+	s = commit(t, s, ApplyFleet{File: fleetFile(t, withNode(grid(1, 1), orin)), Retire: everything})
+	s = commit(t, s, HoldFleet{Release: s.Rollouts["v3"].Release, Seq: s.Seq})
+	line := fleet.TrackID{Line: "p1/l1"}
+	if got := s.serves(line); got != "v1" {
+		t.Fatalf("under the hold the line serves %q", got)
+	}
+	s = commit(t, s, Lift{Version: "v3", Scope: fleet.Everything})
+	if got := s.serves(line); got != "v3" {
+		t.Fatalf("after the lift the line serves %q", got)
+	}
+	wantBases(t, s, "v3", "", api.VariantWaived)
+}
+
 func TestARestoreKeepsAVersionsVariantsAndLosesTheirPasses(t *testing.T) {
 	before := founded(t, withNode(grid(1, 1), orin))
 	s := restoreOver(t, before, commit(t, before, withVariants("v3", "orin", "any"), PassVariant{"v3", "orin", "p1"}))

@@ -46,7 +46,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, renewalMutants, steeringMutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, planEpochMutants, busyPlantMutants, keeperMutants, slices.Collect(maps.Keys(scenarioOf))) {
+	for _, m := range slices.Concat(mutants, variantMutants, renewalMutants, steeringMutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, planEpochMutants, busyPlantMutants, keeperMutants, slices.Collect(maps.Keys(scenarioOf))) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -70,6 +70,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			}
 			if slices.Contains(steeringMutants, m) {
 				run = []string{"-run", "TestSteering", ".", "-steering-schedules", "1000", "-breaches", "1"}
+			}
+			if slices.Contains(variantMutants, m) {
+				run = []string{"-run", "TestVariantsThroughFaults", ".", "-schedules", "2000", "-breaches", "1"}
 			}
 			if slices.Contains(keyMutants, m) {
 				run = []string{"-run", "TestNoOrderOfEvents", "."}
