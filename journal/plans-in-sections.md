@@ -45,6 +45,8 @@ In [the lab with 100 names a line](an-epoch-for-each-plant.md#the-gain), before 
 | Agents'; nodes' | 14.4; 5.3 s | 14.6; 5.0 s |
 | Saves | 1,642 | 1,580 |
 
+An old answer that a link plays again may lack sections which the agent no longer has. The agent then logs that it refused a plan, where it used to drop it in silence.
+
 Both agents may hear all three replicas, so a plan crosses the link up to six times. I had expected agents and nodes to gain from decoding less, and they did not measurably.
 
 Most of the 5,500 bytes are the header's hashes. A tree of hashes would cut them, and was not built.
