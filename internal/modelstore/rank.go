@@ -50,9 +50,8 @@ const (
 	urgentFor = 4 * probePeriod
 	// restAfterHarm keeps the trials from costing the streams above more than about a tenth.
 	restAfterHarm = 5 * probePeriod
-	// The streams below always get leastAllowance, and one part in leastShare of what those above get, so that they stay open.
-	leastAllowance fleet.BitRate = 100_000
-	leastShare                   = 32
+	// The streams below always get leastAllowance bits a second, and one part in leastShare of what those above get, so that they stay open.
+	leastAllowance, leastShare = 100_000, 32
 	// unharmed is the part of their best rate that the streams above must keep.
 	unharmed = 0.9
 	// graininess is by how much two periods' rates may differ because bytes come in whole requests.

@@ -56,7 +56,7 @@ func TestALineThatChangesProductBeforeItsWaveDoesNotBlockIt(t *testing.T) {
 	if blockers := fmt.Sprint(h.status().Rollouts[0].Blockers); strings.Contains(blockers, "p01/l02") {
 		t.Errorf("the wave waits for %s", blockers)
 	}
-	h.promote("a2")
+	h.pass()
 	h.report()
 	h.report()
 	h.wantOffers("p01/l02", "a2?")

@@ -111,11 +111,17 @@ func (a *Agent) listStock() {
 			}
 		}
 	}
-	a.stock.wanted, a.stock.ranks, a.stock.lacks = []plan.Version{}, map[plan.Version]plan.Rank{}, sortedKeys(lacks)
+	a.stock.lacks = sortedKeys(lacks)
+	a.stock.want(lists)
+}
+
+// want lists each version once, at its greatest urgency.
+func (s *stock) want(lists [urgencies][]plan.Version) {
+	s.wanted, s.ranks = []plan.Version{}, map[plan.Version]plan.Rank{}
 	for u, list := range lists {
 		for _, v := range list {
-			if a.stock.ranks[v] == plan.Unranked {
-				a.stock.ranks[v], a.stock.wanted = urgency(u).rank(), append(a.stock.wanted, v)
+			if s.ranks[v] == plan.Unranked {
+				s.ranks[v], s.wanted = urgency(u).rank(), append(s.wanted, v)
 			}
 		}
 	}
