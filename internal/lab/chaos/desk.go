@@ -84,6 +84,9 @@ func (d *desk) newReleaseOf(size int64, of fleet.ModelName, recall float64, over
 		Version: plan.Version(name(i)), Name: of, Time: clock.Now(), Model: model(name(i), recall), Waves: waves,
 	}}
 	next.Model.Overrides = append(next.Model.Overrides, overrides...)
+	if size == modelSize { // an act that times a transfer counts on one copy
+		next.Model.Variants = variantsOf(i)
+	}
 	err := errors.Join(os.RemoveAll(folder(i-10)), runtime.WriteSim(folder(i), next.Model, size))
 	if err == nil {
 		next.upload, err = modelstore.Scan(folder(i))
@@ -143,7 +146,7 @@ func (d *desk) change(ctx context.Context, action api.Action, r release, guarded
 		result, err = d.hq.Rollback(ctx, r.Version, "", options)
 	case api.ActionApplyFleet:
 		c.Version = ""
-		text := fleetText(replicasFor(d.Seed), 7+int(d.calls.Load()%3))
+		text := retagged(fleetText(replicasFor(d.Seed), 7+int(d.calls.Load()%3)), int(d.calls.Load()/3))
 		if d.lanCap.Load() {
 			text = strings.Replace(text, "id: p01\n", "id: p01\n    lan_cap: "+treeLANCap+"\n", 1)
 		}

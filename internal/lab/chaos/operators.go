@@ -105,6 +105,8 @@ func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
 		case d.holding.Load():
 			deadline, since = max(deadline, clock.Now()+maxAge), 0
 		case clock.Now()-since < wavePatience:
+		case view.NeedsApproval:
+			d.change(ctx, api.ActionApprove, r, false)
 		case view.State == api.Paused:
 			d.change(ctx, api.ActionResume, r, false)
 		default:
