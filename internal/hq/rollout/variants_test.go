@@ -49,9 +49,9 @@ func wantBases(t *testing.T, s *State, v plan.Version, orin, other api.VariantBa
 	}
 }
 
-func passWave(t *testing.T, s *State, v plan.Version) *State {
+func passWave(t *testing.T, s *State) *State {
 	t.Helper()
-	return commit(t, s, judgement(s, v, gate.Advance))
+	return commit(t, s, judgement(s, "v3", gate.Advance))
 }
 
 func TestTheCanariesAndTheirShadowCoverEachVariantAndEachPassesOnItsOwnParts(t *testing.T) {
@@ -60,7 +60,7 @@ func TestTheCanariesAndTheirShadowCoverEachVariantAndEachPassesOnItsOwnParts(t *
 	if canaries := r.Spec.Waves[0].On; len(canaries) != canaryLines+1 || !slices.Contains(s.Targets["v3"].Required[0], "p4/l8/n6") {
 		t.Fatalf("the canaries are %v, with the nodes %v", canaries, s.Targets["v3"].Required[0])
 	}
-	s = passWave(t, s, "v3")
+	s = passWave(t, s)
 	awaits := func(want string) {
 		t.Helper()
 		if got := s.GateInput(s.Rollouts["v3"]).VariantsAwaited; !strings.Contains(got, want) || want == "" && got != "" {
@@ -90,10 +90,10 @@ func TestAVariantThatNoCanaryCanCompareWaitsForAPerson(t *testing.T) {
 			if err != nil || !strings.Contains(strings.Join(result.Details, "\n"), "the variant orin") {
 				t.Fatalf("the start says %q, %v", result.Details, err)
 			}
-			s = commit(t, passWave(t, s, "v3"), PassVariant{"v3", "any", "p1"})
+			s = commit(t, passWave(t, s), PassVariant{"v3", "any", "p1"})
 			wantError(t, s, judgement(s, "v3", gate.Advance), ErrRefused, "may not advance")
 			wantBases(t, s, "v3", "", api.VariantPassed)
-			s = passWave(t, commit(t, s, Approve{"v3"}), "v3")
+			s = passWave(t, commit(t, s, Approve{"v3"}))
 			wantBases(t, s, "v3", api.VariantWaived, api.VariantPassed)
 		})
 	}
@@ -103,9 +103,9 @@ func TestAWaiverOrAFirstWaveCoversOnlyTheVariantsThatThenServe(t *testing.T) {
 	s := commit(t, founded(t, withNode(grid(2, 2), orin)), withVariants("v3", "orin", "any"))
 	s = commit(t, s, start(t, "{version: v3, waves: [{on: p1/l1}, {on: p2, shadow: true}, {on: '*'}]}"))
 	wantBases(t, s, "v3", "", api.VariantWaived)
-	s = passWave(t, commit(t, s, Advance{Version: "v3"}), "v3")
+	s = passWave(t, commit(t, s, Advance{Version: "v3"}))
 	wantBases(t, s, "v3", "", api.VariantWaived)
-	s = passWave(t, commit(t, s, Advance{Version: "v3"}), "v3")
+	s = passWave(t, commit(t, s, Advance{Version: "v3"}))
 	wantBases(t, s, "v3", api.VariantWaived, api.VariantWaived)
 }
 
