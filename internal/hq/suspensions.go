@@ -71,7 +71,10 @@ func (s *suspensions) standing(state *rollout.State) plan.Orders {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	orders := s.rules.Standing(state)
-	maps.DeleteFunc(s.obeyed, func(id plan.OrderID, _ map[fleet.PlantID]obedience) bool { return !orders.Has(id) })
+	if len(s.obeyed) > 0 {
+		stands := plan.SetOf(orders.IDs()...)
+		maps.DeleteFunc(s.obeyed, func(id plan.OrderID, _ map[fleet.PlantID]obedience) bool { return !stands[id] })
+	}
 	return orders
 }
 
@@ -233,9 +236,13 @@ func (s *server) hearOrders(from pki.Name, orders plan.Orders) {
 		return
 	}
 	standing := s.suspensions.standing(state)
+	place := make(map[plan.OrderID]int, len(standing))
+	for i := range standing {
+		place[standing[i].ID] = i
+	}
 	var verified plan.Orders
 	for _, o := range orders {
-		if i := slices.Index(standing.IDs(), o.ID); i >= 0 {
+		if i, stands := place[o.ID]; stands {
 			verified = append(verified, standing[i])
 		} else if (!state.Settles(o.Decision) || state.Overtook(o.Decision)) && s.identity.CheckOrder(o) == nil {
 			verified = append(verified, o)

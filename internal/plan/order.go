@@ -107,24 +107,33 @@ type Orders []Order
 
 // Has reports whether the set holds the order.
 func (s Orders) Has(id OrderID) bool {
-	return slices.ContainsFunc(s, func(o Order) bool { return o.ID == id })
+	for i := range s { // slices.ContainsFunc would copy each order
+		if s[i].ID == id {
+			return true
+		}
+	}
+	return false
 }
 
 // IDs returns the orders' ids.
 func (s Orders) IDs() []OrderID {
 	var ids []OrderID
-	for _, o := range s {
-		ids = append(ids, o.ID)
+	for i := range s {
+		ids = append(ids, s[i].ID)
 	}
 	return ids
 }
 
 // Without returns the orders that ids does not name.
 func (s Orders) Without(ids []OrderID) Orders {
+	if len(s) == 0 {
+		return nil
+	}
 	var rest Orders
-	for _, o := range s {
-		if !slices.Contains(ids, o.ID) {
-			rest = append(rest, o)
+	named := SetOf(ids...)
+	for i := range s {
+		if !named[s[i].ID] {
+			rest = append(rest, s[i])
 		}
 	}
 	return rest

@@ -48,12 +48,15 @@ func (s *State) Overtook(o plan.Decision) bool {
 		return false
 	}
 	detail := hadOrdered(o)
-	return !slices.ContainsFunc(s.History, func(e *api.Entry) bool {
+	for _, e := range slices.Backward(s.History) {
 		prompt := e.Action == api.ActionRollback && e.Time.Sub(o.Time) < notableDelay
 		asked := e.Request != "" && (e.Request == o.Request || e.Request == o.Asked())
 		own := e.By == o.By && (prompt || asked) && (e.Version == o.Version || o.Set != nil && s.concerns(e, o.Version))
-		return own || slices.Contains(e.Details, detail)
-	})
+		if own || slices.Contains(e.Details, detail) {
+			return false
+		}
+	}
+	return true
 }
 
 // NoteOrder adds to the history an order that a withdrawal has overtaken.

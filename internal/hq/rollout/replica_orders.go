@@ -61,20 +61,23 @@ func (r *ReplicaOrders) Hear(s *State, orders ...plan.Order) bool {
 // HearObeyed is Hear for orders in the sequence in which a plant has obeyed them, which overrules the replica's own. Of two
 // that together leave a line nothing, the line keeps to the first, so that is the one which HQ must not refuse.
 func (r *ReplicaOrders) HearObeyed(s *State, orders ...plan.Order) (news bool) {
-	all, ranked := slices.Clone(r.orders), plan.Orders{}
+	all, place := slices.Clone(r.orders), make(map[plan.OrderID]int, len(r.orders))
+	for i := range all {
+		place[all[i].ID] = i
+	}
+	var ranked plan.Orders
+	isRanked := map[plan.OrderID]bool{}
 	for _, o := range orders {
-		if !all.Has(o.ID) {
-			all, news = append(all, o), news || !s.Settles(o.Decision)
+		if _, known := place[o.ID]; !known {
+			place[o.ID], all, news = len(all), append(all, o), news || !s.Settles(o.Decision)
 		}
-		if !ranked.Has(o.ID) {
-			ranked = append(ranked, all[slices.Index(all.IDs(), o.ID)])
+		if !isRanked[o.ID] {
+			isRanked[o.ID], ranked = true, append(ranked, all[place[o.ID]])
 		}
 	}
-	next := 0
-	for i, o := range all {
-		if ranked.Has(o.ID) {
-			all[i] = ranked[next]
-			next++
+	for i := range all {
+		if isRanked[all[i].ID] {
+			all[i], ranked = ranked[0], ranked[1:]
 		}
 	}
 	r.orders = all

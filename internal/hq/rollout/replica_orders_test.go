@@ -8,7 +8,6 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
-	"kestrel/internal/platform/knownissue"
 )
 
 func unsigned(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }
@@ -205,6 +204,7 @@ func TestARollbackDoesNotDecideTheOrdersForItsOwnNameAgain(t *testing.T) {
 			}
 		})
 	}
-	alone, beside := allocations(nil), allocations(others)
-	knownissue.Expect(t, beside <= 2*alone, "%v allocations beside 250 orders for the same name, and %v without them", beside, alone)
+	if alone, beside := allocations(nil), allocations(others); beside > 2*alone {
+		t.Errorf("%v allocations beside 250 orders for the same name, and %v without them", beside, alone)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -21,8 +22,7 @@ func (req Request) Plain() bool {
 
 // anticipate returns the suspension that a replica with this state, which may be behind, issues for an authorized request.
 // For a set it is that of the first version, and suspensionsOf gives them all.
-// The standing orders count as withdrawals, since HQ will decide them first. Those for other model names cannot take v's
-// fallback, and to decide them all again for each request would stall the replica.
+// The standing orders count as withdrawals, since HQ will decide them first.
 func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bool) {
 	if !req.Plain() {
 		return plan.Decision{}, false
@@ -32,29 +32,7 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	if len(members) == 0 {
 		return plan.Decision{}, false
 	}
-	after := s
-	for _, earlier := range standing.Rollbacks() {
-		var versions []plan.Version
-		matters := false
-		for _, o := range earlier {
-			name := s.nameFor(o.Version, o.Files())
-			if !slices.ContainsFunc(members, func(v plan.Version) bool { return o.Files().Same(s.Files(v)) }) {
-				versions = append(versions, name)
-				matters = matters || slices.ContainsFunc(members, func(v plan.Version) bool { return !s.namesDiffer(name, v) })
-			}
-		}
-		if !matters {
-			continue
-		}
-		command := Rollback{Version: versions[0]}
-		if earlier[0].Set != nil {
-			command = Rollback{Versions: versions}
-		}
-		if next, _, err := after.Enact(Request{By: earlier[0].By, Time: earlier[0].Time, Command: command}); err == nil {
-			after = next
-		}
-	}
-	change, _, _ := after.Decide(req) // a refusal has no change
+	change, _, _ := afterOrders(s, standing, members).Decide(req) // a refusal has no change
 	if change == nil {
 		return plan.Decision{}, false
 	}
@@ -67,6 +45,61 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	}
 	// After a restore, a refusal may cover epochs that are still to come.
 	return d, !s.Settles(d)
+}
+
+// afterOrders returns the state once HQ has decided those of the orders that could take a fallback of the versions. To decide
+// them all again for each request would stall the replica.
+func afterOrders(s *State, standing plan.Orders, versions []plan.Version) *State {
+	if len(standing) == 0 {
+		return s
+	}
+	type anyGeneration struct {
+		model  fleet.ModelName
+		digest plan.Digest
+	}
+	own, models, good := map[anyGeneration]bool{}, map[fleet.ModelName]bool{}, map[anyGeneration]bool{}
+	for _, v := range versions {
+		m := s.Models[v]
+		own[anyGeneration{m.Name, m.Digest}], models[m.Name] = true, true
+	}
+	for _, m := range s.Models {
+		if m.Proven && models[m.Name] {
+			good[anyGeneration{m.Name, m.Digest}] = true
+		}
+	}
+	isOwn := func(o plan.Order) bool { return own[anyGeneration{o.Model, o.Digest}] }
+	matters := func(o plan.Order) bool {
+		// A diverged plant's good versions need not be HQ's.
+		m, known := s.Models[s.nameFor(o.Version, o.Files())]
+		return !isOwn(o) && (!known || good[anyGeneration{m.Name, m.Digest}] || hasDiverged(s, m.Name))
+	}
+	after := s
+	for _, earlier := range standing.Rollbacks() {
+		if !slices.ContainsFunc(earlier, matters) {
+			continue
+		}
+		var command Rollback
+		for _, o := range without(earlier, isOwn) {
+			command.Versions = append(command.Versions, s.nameFor(o.Version, o.Files()))
+		}
+		if earlier[0].Set == nil {
+			command = Rollback{Version: command.Versions[0]}
+		}
+		if next, _, err := after.Enact(Request{By: earlier[0].By, Time: earlier[0].Time, Command: command}); err == nil {
+			after = next
+		}
+	}
+	return after
+}
+
+// hasDiverged reports whether a diverged plant has good versions of the model name.
+func hasDiverged(s *State, model fleet.ModelName) bool {
+	for _, u := range s.Unconfirmed {
+		if len(u.Good[model]) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // toSuspend returns the versions that a rollback has yet to withdraw, in the sequence of their orders.
@@ -90,13 +123,6 @@ func suspensionsOf(s *State, c Rollback, first plan.Decision) (all []plan.Decisi
 		all = append(all, d)
 	}
 	return all
-}
-
-// namesDiffer reports whether HQ knows both versions, under different model names.
-func (s *State) namesDiffer(a, b plan.Version) bool {
-	first, knowsA := s.Models[a]
-	second, knowsB := s.Models[b]
-	return knowsA && knowsB && first.Name != second.Name
 }
 
 // Settles reports whether the state has decided the suspension.

@@ -9,9 +9,10 @@ import (
 // Obey adds verified stop orders, and reports whether any of them is new and not settled.
 func (m *Memory) Obey(orders ...plan.Order) bool {
 	before := len(m.Orders)
+	m.Orders = slices.Clip(m.Orders)
 	for _, o := range orders {
 		if !m.Orders.Has(o.ID) && !m.Settles(o.Decision) {
-			m.Orders = append(slices.Clip(m.Orders), o)
+			m.Orders = append(m.Orders, o)
 		}
 	}
 	return len(m.Orders) > before
