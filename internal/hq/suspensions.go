@@ -46,6 +46,8 @@ type suspensions struct {
 	rules *rollout.ReplicaOrders
 	// obeyed says, for the plants whose agents have had an order from this replica, whether they obey it.
 	obeyed map[plan.OrderID]map[fleet.PlantID]obedience
+	// logins has the sign-ons behind the orders that this replica has issued. No order carries one, since orders reach the plants.
+	logins map[plan.OrderID]api.Login
 
 	saving sync.Mutex
 }
@@ -58,7 +60,10 @@ func loadSuspensions(path string) (*suspensions, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return &suspensions{path: path, rules: rollout.NewReplicaOrders(orders), obeyed: map[plan.OrderID]map[fleet.PlantID]obedience{}}, nil
+	return &suspensions{
+		path: path, rules: rollout.NewReplicaOrders(orders),
+		obeyed: map[plan.OrderID]map[fleet.PlantID]obedience{}, logins: map[plan.OrderID]api.Login{},
+	}, nil
 }
 
 // announce wakes the polls that wait for an order. It needs s.mu.
@@ -71,11 +76,18 @@ func (s *suspensions) standing(state *rollout.State) plan.Orders {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	orders := s.rules.Standing(state)
-	if len(s.obeyed) > 0 {
+	if len(s.obeyed)+len(s.logins) > 0 {
 		stands := plan.SetOf(orders.IDs()...)
 		maps.DeleteFunc(s.obeyed, func(id plan.OrderID, _ map[fleet.PlantID]obedience) bool { return !stands[id] })
+		maps.DeleteFunc(s.logins, func(id plan.OrderID, _ api.Login) bool { return !stands[id] })
 	}
 	return orders
+}
+
+func (s *suspensions) loginFor(id plan.OrderID) api.Login {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.logins[id]
 }
 
 func (s *suspensions) overtaken(state *rollout.State) plan.Orders {
@@ -164,6 +176,9 @@ func (s *server) issue(req rollout.Request, person signon.Person) *plan.Order {
 	if order != nil {
 		// The plants are asked anew about an order that is repeated, since a refusal may have voided it meanwhile.
 		delete(s.suspensions.obeyed, order.ID)
+		if order.Asked() == req.ID {
+			s.suspensions.logins[order.ID] = person.Login()
+		}
 		s.suspensions.announce()
 	}
 	return order
@@ -277,55 +292,15 @@ func (s *server) saveOrders(ctx context.Context) error {
 // settleOrders reports the orders that stand to the other replicas, and decides them when this one leads.
 func (s *server) settleOrders(ctx context.Context) error {
 	for clock.Sleep(ctx, reportPace) {
-		state := s.machine.state()
-		orders := slices.Concat(s.suspensions.standing(state), slices.DeleteFunc(s.suspensions.overtaken(state), s.outlivesSession))
 		if t, _ := s.leading(); t != nil {
-			for _, rollback := range orders.Rollbacks() {
-				s.settle(ctx, rollback)
-			}
-		} else if len(orders) > 0 {
+			s.settle(ctx, s.undecided)
+		} else if orders := s.undecided(s.machine.state()); len(orders) > 0 {
 			bounded, cancel := context.WithTimeout(ctx, stalePatience)
 			askAll(bounded, s, pathOrders, s.serveOrders, orders, nil)
 			cancel()
 		}
 	}
 	return nil
-}
-
-// settle decides the orders of one rollback. It tries again if another change comes between, or a later order would be
-// decided before these.
-func (s *server) settle(ctx context.Context, rollback plan.Orders) {
-	ctx, cancel := context.WithTimeout(ctx, api.Patience)
-	defer cancel()
-	for _, o := range rollback {
-		err := s.settleOnce(ctx, o, rollback)
-		for errors.Is(err, rollout.ErrStale) && ctx.Err() == nil {
-			err = s.settleOnce(ctx, o, rollback)
-		}
-		if err != nil {
-			slog.Debug("a stop order is not decided yet", "version", o.Version, "error", err)
-			return
-		}
-	}
-}
-
-func (s *server) settleOnce(ctx context.Context, o plan.Order, set plan.Orders) error {
-	now, refusal := s.machine.current.Load(), ""
-	if first := now.answerTo(o.Asked()); first != nil {
-		refusal = cmp.Or(first.Refusal, "its request id was used for another request")
-	}
-	if s.outlivesSession(o) {
-		refusal = "the session has been ended"
-	}
-	req, due := now.Settle(o.Decision, refusal, set...)
-	if now.Overtook(o.Decision) {
-		req, due = rollout.Request{By: o.By, Command: rollout.NoteOrder{Order: o.Decision}}, !s.outlivesSession(o)
-	}
-	if !due {
-		return nil
-	}
-	_, err := s.commit(ctx, proposal{Request: req, basis: now})
-	return err
 }
 
 // outlivesSession reports whether the sessions of the order's author have been ended since. A sign-out does not count: a
@@ -335,30 +310,11 @@ func (s *server) outlivesSession(o plan.Order) bool {
 	return s.sessionsEnded(signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: ending})
 }
 
-// settleBefore decides the earlier orders on the versions' model names, since they may have left a line nothing else.
-func (s *server) settleBefore(ctx context.Context, versions []plan.Version) {
-	state := s.machine.state()
-	models, own := map[fleet.ModelName]bool{}, plan.SetOf(versions...)
-	for _, v := range versions {
-		models[state.NameOf(v)] = true
-	}
-	for _, rollback := range s.suspensions.standing(state).Rollbacks() {
-		// An earlier rollback that has more than these versions must not be decided without them.
-		if !slices.ContainsFunc(rollback, func(o plan.Order) bool { return !own[o.Version] }) && len(rollback) == len(own) {
-			return
-		}
-		if slices.ContainsFunc(rollback, func(o plan.Order) bool { return models[o.Model] }) {
-			s.settle(ctx, rollback)
-		}
-	}
-}
-
 // rollBack commits a rollback. Before it refuses a plain one, it lifts any order that a replica has issued for it.
 func (s *server) rollBack(ctx context.Context, p proposal) (api.Result, error) {
 	p.veto = cmp.Or(callerOf(ctx).refusal, p.veto)
-	state := s.machine.state()
-	members := p.Command.(rollout.Rollback).Members(state)
-	s.settleBefore(ctx, slices.DeleteFunc(slices.Clone(members), state.IsWithdrawn))
+	members := p.Command.(rollout.Rollback).Members(s.machine.state())
+	s.settleBefore(ctx, p, members)
 	result, refusal := s.commit(ctx, p)
 	if refusal == nil || statusOf(refusal) >= http.StatusInternalServerError {
 		return result, refusal

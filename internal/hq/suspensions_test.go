@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -107,5 +108,34 @@ func TestARollbackThatTheAPICannotReadLeavesNoOrder(t *testing.T) {
 	}
 	if orders := c.agent("p01").orders(leader); len(orders) > 0 || must(c.admin.Model(t.Context(), "v2")).Withdrawn {
 		t.Errorf("v2 is withdrawn, or has the orders %+v", orders)
+	}
+}
+
+func TestManyStandingOrdersAreEachDecidedInAnEpochOfTheirOwn(t *testing.T) {
+	c := newFleet(t)
+	versions := []plan.Version{"v2", "v3", "v4", "v5", "v6", "v7"}
+	for _, v := range versions[1:] {
+		c.publish(v)
+	}
+	leader, a, b := c.leader()
+	c.stop(a, b)
+	var commands sync.WaitGroup
+	for _, v := range versions {
+		commands.Go(func() {
+			if _, err := c.client(c.token, leader).Rollback(t.Context(), v, "", api.Options{}); !strings.Contains(fmt.Sprint(err), "is suspended") {
+				t.Errorf("the rollback of %s gives %v", v, err)
+			}
+		})
+	}
+	commands.Wait()
+	c.start(a, b)
+	c.leader()
+	epochs := map[plan.Epoch]bool{}
+	for _, v := range versions {
+		c.awaitHistory("rolled back " + string(v))
+		epochs[must(c.admin.RollbackProgress(t.Context(), v)).Epoch] = true
+	}
+	if len(epochs) != len(versions) {
+		t.Errorf("they have the epochs %v, and each must have its own", epochs)
 	}
 }

@@ -142,6 +142,14 @@ func benchmarkNames(b *testing.B, plants int) {
 		{"same-apply", func() { enact(s, rollout.ApplyFleet{File: apply.File}) }},
 		{"start", func() { enact(s, start(benchVersion(1, 2))) }},
 		{"rollback", func() { enact(s, rollout.Rollback{Version: benchVersion(0, 2)}) }},
+		{"rollback-of-500", func() {
+			var set rollout.Rollback
+			for name := range 500 {
+				set.Versions = append(set.Versions, benchVersion(name*benchNames/500, 1))
+			}
+			set.WithoutFallback = true
+			enact(s, set)
+		}},
 		{"plan", encodePlan(s)},
 		{"plan-in-sections", packPlan(nil, nil)},
 		{"plan-changed-sections", packPlan(last, last.Plan.Inventory())},
