@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"kestrel/internal/api"
@@ -24,7 +25,7 @@ var errBooting = errors.New("this replica has not caught up since it started")
 // servePlan holds an agent's poll until its plant has a newer plan, or a version must stop without one.
 // Every replica does, from what it has applied.
 func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanRequest) (rpc.PlanAnswer, error) {
-	s.hearOrders(from, req.Obeyed)
+	s.hearOrders(from, req.Obeyed, req.Ranked...)
 	s.suspensions.noteReached(from.Plant(), req)
 	ctx, cancel := context.WithTimeout(ctx, rpc.MaxPollWait)
 	defer cancel()
@@ -32,6 +33,11 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 		booting := s.log.Status().Booting // read before the state, which a boot replaces
 		_, noNewOrder := s.suspensions.changes.Get()
 		now := s.machine.current.Load()
+		// Orders go first, or one would wait for as long as other rollbacks keep bringing new plans.
+		stops := s.stops(now.State, from.Plant(), req)
+		if len(stops.Standing) > 0 {
+			return stops, nil
+		}
 		var turn <-chan time.Time
 		if !booting && !s.closed(now) && rollout.PlanEpoch(now.State, from.Plant()) > req.After && now.GivesPlan(from.Plant(), append(req.Strays, req.Has)) {
 			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
@@ -40,8 +46,8 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 				return rpc.PlanAnswer{Plan: signed, Entries: s.entriesWithPlan(now, from.Plant(), req.Copy), Revocations: s.revocations(now, from.Plant(), req.Revocations)}, err
 			}
 		}
-		if answer := s.stops(now.State, from.Plant(), req); len(answer.Orders)+len(answer.Withdrawn) > 0 {
-			return answer, nil
+		if len(stops.Withdrawn) > 0 {
+			return stops, nil
 		}
 		if booting {
 			return rpc.PlanAnswer{}, errBooting
@@ -62,7 +68,9 @@ func (s *server) stops(state *rollout.State, plant fleet.PlantID, req rpc.PlanRe
 		return answer
 	}
 	if orders := s.suspensions.standing(state); len(orders.Without(req.Orders)) > 0 || s.suspensions.awaitsObedience(plant, orders) {
-		answer.Orders = orders
+		if answer.Standing, answer.Orders = orders.IDs(), orders; req.ByID {
+			answer.Orders = orders.Without(slices.Concat(req.Orders, req.Ranked))
+		}
 	}
 	for _, v := range req.Versions {
 		if state.IsWithdrawn(v) {
@@ -130,7 +138,7 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	if s.machine.state().Drill() {
 		return health.Confirmation{}, errDrill
 	}
-	s.hearOrders(from, in.Orders)
+	s.hearOrders(from, in.Orders, in.Ranked...)
 	arrival := tracker.Arrival{Plant: from.Plant(), Agent: from.Number(), Report: in.Report, Wall: time.Now()}
 	if in.Plan != nil {
 		var err error

@@ -244,10 +244,11 @@ func (s *server) unsaved(order plan.Order) error {
 	return rpc.Errorf(http.StatusGatewayTimeout, "%sHQ will decide it once it %s: %s", message, once, s.trouble())
 }
 
-// hearOrders takes the suspensions that a plant or another replica reports.
-func (s *server) hearOrders(from pki.Name, orders plan.Orders) {
+// hearOrders takes the suspensions that a plant or another replica reports. ranked, if given, has their sequence, with the
+// ids of those that it has sent before.
+func (s *server) hearOrders(from pki.Name, orders plan.Orders, ranked ...plan.OrderID) {
 	state := s.machine.state()
-	if len(orders) == 0 || state.Drill() {
+	if len(orders)+len(ranked) == 0 || state.Drill() {
 		return
 	}
 	standing := s.suspensions.standing(state)
@@ -262,6 +263,9 @@ func (s *server) hearOrders(from pki.Name, orders plan.Orders) {
 		} else if (!state.Settles(o.Decision) || state.Overtook(o.Decision)) && s.identity.CheckOrder(o) == nil {
 			verified = append(verified, o)
 		}
+	}
+	if len(ranked) > 0 {
+		verified = append(verified, standing...).Pick(ranked)
 	}
 	s.suspensions.mu.Lock()
 	defer s.suspensions.mu.Unlock()

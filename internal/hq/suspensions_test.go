@@ -139,3 +139,29 @@ func TestManyStandingOrdersAreEachDecidedInAnEpochOfTheirOwn(t *testing.T) {
 		t.Errorf("they have the epochs %v, and each must have its own", epochs)
 	}
 }
+
+func TestAnAgentGetsNoOrderWholeThatItHasNamed(t *testing.T) {
+	c := newFleet(t)
+	c.publish("v3")
+	leader, a, b := c.leader()
+	c.stop(a, b)
+	for _, v := range []plan.Version{"v2", "v3"} {
+		_, _ = c.client(c.token, leader).Rollback(t.Context(), v, "", api.Options{})
+	}
+	agent := c.agent("p01")
+	all := agent.orders(leader).IDs()
+	if len(all) != 2 {
+		t.Fatalf("an agent of release 5 gets %v", all)
+	}
+	// The agent also lacks a plan, and has the second order from another replica.
+	request := rpc.PlanRequest{Versions: []plan.Version{"v1", "v2"}, ByID: true, Ranked: all[1:]}
+	answer := must(rpc.Call[rpc.PlanAnswer](t.Context(), agent.http, c.addrs[leader-1], rpc.PathPlan, request))
+	if !slices.Equal(answer.Standing, all) || !slices.Equal(answer.Orders.IDs(), all[:1]) {
+		t.Errorf("the answer names %v, and has %v whole", answer.Standing, answer.Orders.IDs())
+	}
+	request.Ranked = []plan.OrderID{all[1], all[0]}
+	answer = must(rpc.Call[rpc.PlanAnswer](t.Context(), agent.http, c.addrs[leader-1], rpc.PathPlan, request))
+	if !slices.Equal(answer.Standing, request.Ranked) || len(answer.Orders) > 0 {
+		t.Errorf("once the plant has ranked both, the answer names %v, and has %v whole", answer.Standing, answer.Orders.IDs())
+	}
+}

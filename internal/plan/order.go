@@ -139,6 +139,20 @@ func (s Orders) Without(ids []OrderID) Orders {
 	return rest
 }
 
+// Pick returns the orders that ids names, in its sequence. It leaves out those that the set lacks.
+func (s Orders) Pick(ids []OrderID) (picked Orders) {
+	place := make(map[OrderID]int, len(s))
+	for i := range slices.Backward(s) {
+		place[s[i].ID] = i
+	}
+	for _, id := range ids {
+		if i, has := place[id]; has {
+			picked = append(picked, s[i])
+		}
+	}
+	return picked
+}
+
 // Refusal records that HQ refused a rollback which a replica may have anticipated with a Suspension.
 type Refusal struct {
 	Token   string  `json:"token"`

@@ -41,8 +41,12 @@ type PlanRequest struct {
 	// in its plan lifts.
 	Orders []plan.OrderID `json:"orders,omitempty"`
 	Void   []plan.OrderID `json:"void,omitempty"`
-	// Obeyed has the suspensions that the plant holds, as they arrived, unless that is how Orders lists them.
-	Obeyed plan.Orders `json:"obeyed,omitempty"`
+	// Ranked names the suspensions that the plant holds, as they arrived, unless that is how Orders lists them. Obeyed has
+	// those that the replica may lack. An agent of release 5 gives them all in Obeyed.
+	Ranked []plan.OrderID `json:"ranked,omitempty"`
+	Obeyed plan.Orders    `json:"obeyed,omitempty"`
+	// ByID says that the answer may leave out the orders that Orders or Ranked names.
+	ByID bool `json:"by_id,omitempty"`
 	// Revocations names the signed lists that the agent holds. It is nil from one of release 4, which reads none.
 	Revocations []plan.ListID `json:"revocations,omitzero"`
 }
@@ -55,8 +59,9 @@ type PlanAnswer struct {
 	Revocations []plan.Signed `json:"revocations,omitempty"`
 	// Entries continues the request's copy up to the plan, if that takes little. An HQ that lacked them would not know the plan.
 	Entries Copy `json:"entries,omitzero"`
-	// Orders has all the suspensions that the replica holds, if one of them is new to the agent.
-	Orders plan.Orders `json:"orders,omitempty"`
+	// Standing names all the suspensions that the replica holds, if one of them is new to the agent, and Orders has them.
+	Standing []plan.OrderID `json:"standing,omitempty"`
+	Orders   plan.Orders    `json:"orders,omitempty"`
 	// Withdrawn has those of the request's versions that HQ has rolled back, if the replica can give no plan that says so.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 }
@@ -68,8 +73,10 @@ type Exchange struct {
 	Report health.Report `json:"report"`
 	// Plan is the agent's newest plan, sent when HQ has asked for it.
 	Plan *plan.Signed `json:"plan,omitempty"`
-	// Orders has the suspensions that the plant holds. Like Plan, they are bytes that HQ signed.
-	Orders plan.Orders `json:"orders,omitempty"`
+	// Ranked names the suspensions that the plant holds, and Orders has those that this leader may lack. Like Plan, they are
+	// bytes that HQ signed.
+	Ranked []plan.OrderID `json:"ranked,omitempty"`
+	Orders plan.Orders    `json:"orders,omitempty"`
 	// WantTerms asks for the Terms of the plant's plan, since the agent has set a plan aside.
 	WantTerms bool `json:"want_terms,omitempty"`
 	// TotalsChecked says that an answer of HQ has settled whether this boot's record of totals came from an old disk.

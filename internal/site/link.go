@@ -33,18 +33,16 @@ const (
 // pollPlans holds a long poll on one replica. There is one for each, so a dead or frozen replica costs no time.
 func (s *site) pollPlans(ctx context.Context, replica string) {
 	var backoff clock.Backoff
-	var given plan.Orders
+	var orders replicaOrders
 	for ctx.Err() == nil {
 		_, noNewPlan := s.offered.Get()
 		asking := s.nextAsking(ctx)
 		call, cancel := context.WithTimeout(ctx, rpc.MaxPollWait+exchangeTimeout)
 		// Once one replica has given the plan, the others need neither sign nor send it.
 		stop := context.AfterFunc(noNewPlan, cancel)
-		request := rpc.PlanRequest{After: asking.After, Has: asking.Has, Strays: asking.Strays, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
+		request := rpc.PlanRequest{After: asking.After, Has: asking.Has, Strays: asking.Strays, Versions: asking.Versions, Void: s.void(orders.given)}
 		request.Revocations, request.InSections, request.Sections = s.Identity.ListIDs(), asking.InSections, asking.Base.Inventory()
-		if !slices.Equal(asking.Orders.IDs(), request.Orders) {
-			request.Obeyed = asking.Orders
-		}
+		orders.ask(&request, asking.Orders)
 		// The entries that come with a plan must continue the snapshot that the agent then has.
 		_, sameSnapshot := s.logCopy.snapshots.Get()
 		stopForCopy := context.AfterFunc(sameSnapshot, cancel)
@@ -57,14 +55,12 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 		if err != nil && (noNewPlan.Err() != nil || sameSnapshot.Err() != nil) {
 			continue
 		}
+		orders.answered(&answer, asking.Orders)
 		s.logCopy.offer(copied, answer.Entries)
 		s.hearRevocations(&poll.Revocations{Lists: answer.Revocations})
-		if len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
+		if len(answer.Standing)+len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
 			s.obey(answer.Orders)
 			s.update(func(time.Duration) { s.rules.Withdraw(answer.Withdrawn) })
-			if len(answer.Orders) > 0 {
-				given = answer.Orders
-			}
 			continue
 		}
 		if err == nil {
@@ -198,17 +194,19 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.Suspects, e.Report.Agent.Variants = s.ledger.Suspects(), s.ledger.Variants()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
-	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, WantTerms: e.WantTerms, KeysTold: plan.RunID(s.spares.toldRun.Load())}
+	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, WantTerms: e.WantTerms, KeysTold: plan.RunID(s.spares.toldRun.Load())}
 	exchange.Revocations, exchange.TotalsChecked = s.Identity.ListIDs(), totalsChecked
 	if s.endingsWanted.Load() {
 		exchange.Endings = s.Identity.Endings()
 	}
+	s.leaderOrders.tell(&exchange, e.Orders)
 	exchange.Generation = s.logCopy.get().Generation
 	sent := clock.Now()
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, exchange)
 	if err != nil {
 		return err
 	}
+	s.leaderOrders.confirmed(&exchange, confirmation.Tenure)
 	s.hearRevocations(&poll.Revocations{Lists: confirmation.Revocations})
 	s.Identity.End(plan.Revocations{Keys: plan.SetOf(confirmation.RevokedKeys...), Tokens: plan.SetOf(confirmation.RevokedTokens...)})
 	s.endingsWanted.Store(confirmation.WantEndings)

@@ -58,6 +58,7 @@ type site struct {
 	cache          cache.Cache
 	// endingsWanted says that HQ's last answer has asked for the lists of revocations.
 	endingsWanted atomic.Bool
+	leaderOrders  leaderOrders
 	announcements announce.Lists
 	// mqtt is nil in a plant without a broker.
 	mqtt *mqtt.Publisher

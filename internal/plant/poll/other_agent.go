@@ -15,7 +15,7 @@ type OtherAgent struct {
 	Level int `json:"level,omitempty"`
 	// Plan is shown to an agent that is behind.
 	Plan *plan.Signed `json:"plan,omitempty"`
-	// Orders has the agent's stop orders, and SavedOrders names those on its disk.
+	// Orders has those of the agent's stop orders that the other has yet to save, and SavedOrders names those on its disk.
 	Orders      plan.Orders    `json:"orders,omitempty"`
 	SavedOrders []plan.OrderID `json:"saved_orders,omitempty"`
 	// AuditSum sums up the agent's audit, and SavedAuditSum the one on its disk. Audit is shown if the other's sum differs.

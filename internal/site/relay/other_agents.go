@@ -45,6 +45,7 @@ func (a *Agent) Tell(now time.Duration, to int) poll.OtherAgent {
 		if p.said.Epoch < said.Epoch && (p.said.Level > 0 || !memory.Signed.InSections()) {
 			said.Plan = memory.Signed
 		}
+		said.Orders = said.Orders.Without(p.said.SavedOrders)
 		if p.said.AuditSum != said.AuditSum {
 			said.Audit = memory.Audit
 		}
