@@ -79,6 +79,8 @@ type Rollback struct {
 	Evidence *gate.Evidence `json:"-"`
 	// Stuck lists the lines that have no way off the version, since they have no other that works. It may differ too.
 	Stuck []fleet.LineID `json:"-"`
+	// unworded leaves out a set's advice, which takes longer than its decision.
+	unworded bool
 }
 
 // Confirmed remembers who has confirmed a rollback, so that a new leader need not hear them again. On replaces what was

@@ -17,6 +17,8 @@ type index struct {
 	// unlifted has the holds of each scope that have not ended.
 	unlifted  map[fleet.Scope][]plan.HoldRecord
 	revisions revisions
+	// twins is set only in the draft of a set's rollback, which adds no version, and asks this for each of its own.
+	twins map[plan.Files][]plan.Version
 	// historyUsed is how much of the array behind History is in use, by any of the states that share it.
 	historyUsed *atomic.Int64
 }

@@ -82,7 +82,9 @@ func warnOfFallbacks(before *State, d *draft, model fleet.ModelName) {
 	for remedy, held := range groupLines(d.Fleet, d.remedyIf(model, d.NoGoodVersion)) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
-	marks := func(track fleet.TrackID) bool { return d.StandingOf(track).Marked() != fence.Sound }
+	marks := func(track fleet.TrackID) bool {
+		return len(d.Good.Of(track)) > 0 && d.StandingOf(track).Marked() != fence.Sound
+	}
 	for remedy, on := range groupLines(d.Fleet, d.remedyIf(model, marks)) {
 		d.detail("%s has only versions left that it has not taken, that are held, or that are for its former product, so its verdicts are marked: %s",
 			prose.Some(on), remedy)

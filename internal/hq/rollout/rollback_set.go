@@ -56,6 +56,7 @@ func (c Rollback) decideSet(d *draft) error {
 		}
 		return nil
 	}
+	d.index.twins = twinsByFiles(&d.State)
 	before, leaving := d.State, leavers{}
 	for _, v := range fresh {
 		leaving.add(&before, v)
@@ -77,12 +78,13 @@ func (c Rollback) decideSet(d *draft) error {
 		return refused("nothing was rolled back: this would withdraw %s for ever, and leave no good version on any of their lines (%s). "+
 			"Leave out a version to go back to, or add --without-fallback", prose.Some(fresh), prose.Some(lines))
 	}
+	if c.unworded {
+		return nil
+	}
 	for _, model := range leaving.models() {
 		warnOfFallbacks(&before, d, model)
 	}
-	for _, v := range fresh {
-		d.nameSameWeights(v)
-	}
+	nameKin(d, fresh)
 	return nil
 }
 
@@ -111,6 +113,26 @@ func (c Rollback) checkSet(d *draft) ([]plan.Version, error) {
 		}
 	}
 	return members, nil
+}
+
+// unworded returns the request for a caller that asks only whether HQ would accept it.
+func unworded(req Request) Request {
+	if c, isRollback := req.Command.(Rollback); isRollback {
+		c.unworded = true
+		req.Command = c
+	}
+	return req
+}
+
+// twinsByFiles returns the names of all files, sorted. The key has no generation.
+func twinsByFiles(s *State) map[plan.Files][]plan.Version {
+	names := make(map[plan.Files][]plan.Version, len(s.Models))
+	for v, m := range s.Models {
+		files := plan.Files{Model: m.Name, Digest: m.Digest}
+		names[files] = append(names[files], v)
+		slices.Sort(names[files])
+	}
+	return names
 }
 
 // leavers has, for each model name, the lines that a rollback takes off their version.

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -187,4 +188,18 @@ func checkSet(t *rapid.T, before *State, command Command, after *State) {
 			t.Fatalf("the orders for %v move %s from %s to %s", members, line.ID, was, is)
 		}
 	}
+}
+
+func TestASetNamesTheVersionsThatStayWithItsWeights(t *testing.T) {
+	s, versions := founded(t, grid(1, 1)), []plan.Version{}
+	for i := range mostKin + 2 {
+		v := plan.Version(fmt.Sprintf("w%02d", i))
+		s, versions = commit(t, s, PublishChecked{Publish: publish(v), Needs: api.ModelNeeds{Weights: plan.Digest{7}}}), append(versions, v)
+	}
+	if _, result, _ := s.Enact(request(set(versions...))); len(result.Details) > 0 {
+		t.Errorf("with all of them in the set, the answer has %q", result.Details)
+	}
+	s = commit(t, s, startOn(t, "w00", "p1"))
+	says(t, s, set(versions[1:]...), nil, "w00 has the same weights, and stays in service")
+	says(t, s, set(versions[1:]...), nil, "w11 may also share weights")
 }

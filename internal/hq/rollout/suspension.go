@@ -32,7 +32,7 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	if len(members) == 0 {
 		return plan.Decision{}, false
 	}
-	change, _, _ := afterOrders(s, standing, members).Decide(req) // a refusal has no change
+	change, _, _ := afterOrders(s, standing, members).Decide(unworded(req)) // a refusal has no change
 	if change == nil {
 		return plan.Decision{}, false
 	}
@@ -78,7 +78,7 @@ func afterOrders(s *State, standing plan.Orders, versions []plan.Version) *State
 		if !slices.ContainsFunc(earlier, matters) {
 			continue
 		}
-		var command Rollback
+		command := Rollback{unworded: true}
 		for _, o := range without(earlier, isOwn) {
 			command.Versions = append(command.Versions, s.nameFor(o.Version, o.Files()))
 		}
@@ -154,7 +154,7 @@ func (s *State) Settle(d plan.Decision, refusal string, set ...plan.Order) (Requ
 		refusal = "the token is revoked"
 	} else if s.SessionEnded(d.By, cmp.Or(d.Ending, d.Epoch)) {
 		refusal = "the session has been ended"
-	} else if _, _, err := s.Decide(req); err != nil {
+	} else if _, _, err := s.Decide(unworded(req)); err != nil {
 		refusal = err.Error()
 	}
 	if refuse.Why = refusal; refusal != "" {

@@ -133,6 +133,9 @@ func (s *State) SameFiles(a, b plan.Version) bool {
 func (s *State) twins(v plan.Version) []plan.Version {
 	var twins []plan.Version
 	own, known := s.Models[v]
+	if names, indexed := s.index.twins[plan.Files{Model: own.Name, Digest: own.Digest}]; indexed && known {
+		return slices.DeleteFunc(slices.Clone(names), func(name plan.Version) bool { return name == v })
+	}
 	for other, m := range s.Models {
 		if known && m.Digest == own.Digest && m.Name == own.Name && other != v {
 			twins = append(twins, other)
