@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/api"
@@ -51,11 +52,13 @@ type StormRun struct {
 	Failed int `json:"failed"`
 	// LinkBytes crossed the plants' links meanwhile, in both directions.
 	LinkBytes int64 `json:"link_bytes"`
+	// HQSeconds is the CPU time of the replicas that lived through it.
+	HQSeconds float64 `json:"hq_cpu_s"`
 }
 
 func (r StormRun) String() string {
-	return fmt.Sprintf("last bad verdict after %.0f ms, beside %d open commands; %d failed, all ended after %.0f ms; %d kB on the links",
-		r.LastBadMS, r.Open, r.Failed, r.AllMS, r.LinkBytes/1000)
+	return fmt.Sprintf("last bad verdict after %.0f ms, beside %d open commands; %d failed, all ended after %.0f ms; %d kB on the links, %.1f s of CPU at HQ",
+		r.LastBadMS, r.Open, r.Failed, r.AllMS, r.LinkBytes/1000, r.HQSeconds)
 }
 
 // Run runs the benchmark.
@@ -133,6 +136,10 @@ func (b Storm) once(ctx context.Context, r *rig, versions []plan.Version) (run S
 	if err != nil {
 		return run, err
 	}
+	used, err := cpuOfHQ(ctx, r)
+	if err != nil {
+		return run, err
+	}
 	var commands sync.WaitGroup
 	defer commands.Wait()
 	var ended, failed atomic.Int64
@@ -175,6 +182,7 @@ func (b Storm) once(ctx context.Context, r *rig, versions []plan.Version) (run S
 	}
 	clock.Sleep(ctx, rest)
 	run.LastBadMS = milliseconds(max(0, r.Verdicts.Last(fleet.Everything, bad)-start))
+	run.HQSeconds = used()
 	after, err := linkBytes(ctx, r)
 	if run.LinkBytes = after - before; err == nil && b.KillLeader {
 		err = Rollback{}.revive(ctx, r, leader)
@@ -183,6 +191,33 @@ func (b Storm) once(ctx context.Context, r *rig, versions []plan.Version) (run S
 		return run, err
 	}
 	return run, awaitWithdrawn(ctx, r, versions)
+}
+
+// cpuOfHQ returns a function that gives the seconds which the replicas have used since.
+func cpuOfHQ(ctx context.Context, r *rig) (since func() float64, _ error) {
+	status, err := r.Status(ctx)
+	read := func(pid int) (float64, error) {
+		proc, err := procfs.NewProc(pid)
+		if err != nil {
+			return 0, err
+		}
+		stat, err := proc.Stat()
+		return stat.CPUTime(), err
+	}
+	before := map[int]float64{}
+	for _, p := range status.Processes {
+		if p.Role == pki.HQ && err == nil {
+			before[p.PID], err = read(p.PID)
+		}
+	}
+	return func() (sum float64) {
+		for pid, was := range before {
+			if now, err := read(pid); err == nil {
+				sum += now - was
+			}
+		}
+		return sum
+	}, err
 }
 
 func linkBytes(ctx context.Context, r *rig) (sum int64, _ error) {
