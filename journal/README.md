@@ -27,6 +27,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 - [A rollback withdraws files, and a node confirms it by its own word](withdrawing-files.md)
 - [A plant's rollback says what the plant knew](what-a-plant-knew.md)
+- [Several versions go back as one change](rolling-back-a-set.md)
+- [250 rollbacks at once](many-rollbacks-at-once.md)
 - [One signed order in place of three mechanisms](stop-orders.md)
 - [Nodes fall back before the plan reaches them](retreat-before-the-plan.md)
 - [What a superseded plan may do](superseded-plans.md)

@@ -21,6 +21,6 @@
 
 Another model, as a tester, rolled back 250 versions of one name at once, on three cores of a busy machine. About 240 commands exited 3 after 20 s, and a rollback of the serving version took 13 to 16 s to act. The line kept judging, while release 4 fails as many and stops it for 10 s. Four at a time, all passed in 8 s. `anticipate` still decides every standing order of the same name again for each copy of each request: 86,380 allocations beside 250 orders, against 106 alone. No fix was tried. With 250 different names, 196 commands exited 3 in one run, which was not profiled.
 
-**Test.** `TestTheSuspensionsOfOtherNamesAreNotWeighed` and `TestARollbackDoesNotDecideTheOrdersForOtherNamesAgain` count allocations. `TestSuspendedAgreesWithItsDefinition` compares the new code with the old on 20,000 random memories. `TestARollbackDoesNotDecideTheOrdersForItsOwnNameAgain` counts allocations for one name, and is expected to fail.
+**Test.** `TestTheSuspensionsOfOtherNamesAreNotWeighed` and `TestARollbackDoesNotDecideTheOrdersForOtherNamesAgain` count allocations. `TestSuspendedAgreesWithItsDefinition` compares the new code with the old on 20,000 random memories. `TestARollbackDoesNotDecideTheOrdersForItsOwnNameAgain` counts allocations for one name, which [release 6 has mended](../many-rollbacks-at-once.md).
 
 **Cost.** None.
