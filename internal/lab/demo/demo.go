@@ -36,7 +36,7 @@ const (
 	fleetFile = `settings: {health_max_age: 8s}
 plants:
   - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}
-  - {id: p02, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}
+  - {id: p02, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 4}]}
   - {id: p03, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}, {id: l03, nodes: 2, models: [knuckle, shaft, hub]}]}
 `
 	plantByPlant = `waves:
@@ -96,7 +96,7 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func (d *demo) run(ctx context.Context) (err error) {
-	d.Printf("Starting 3 HQ replicas and 3 plants, each with 2 site agents and 2 or 3 lines of 2 nodes.\n" +
+	d.Printf("Starting 3 HQ replicas and 3 plants, each with 2 site agents and 2 or 3 lines of 2 or 4 nodes.\n" +
 		"All are real processes, with TLS between them and a 100 Mbps link to each plant.\n")
 	options := lab.Options{Binary: d.Binary, Dir: d.dir, Fleet: filepath.Join(d.dir, "fleet.yaml"), Model: d.modelDir(lab.FirstVersion)}
 	if err := d.writeFiles(&options); err != nil {

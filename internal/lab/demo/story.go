@@ -22,7 +22,7 @@ const (
 	patience       = 3 * time.Minute
 	longestSilence = 4 * time.Second
 	cutPlant       = "p03"
-	// weakLine is where v5 misses defects. It is no canary.
+	// weakLine is where v5 misses defects. It is no canary. Two of its four nodes run the shadow, since one node's loss withdraws nothing.
 	weakLine = "p02/l02"
 	masters  = 1500
 )
