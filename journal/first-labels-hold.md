@@ -61,7 +61,9 @@ return b.above(a.tolerated + max(0, a.own.cleared.netLoss(), a.usual.cleared.net
 
 The slack was also what made false holds so rare. [The manual](../docs/gate-figures.md#wrong-decisions) has them beside release 5's.
 
+A node takes 1.8 times its oracle's time. It pays for odds that are six times higher, for not knowing the start, and for the four lost defects that a net loss needs. We tried no rule of its own for it.
+
 The oracle also reads parts without labels, since it knows that defects and false rejects never drift. That is most of its lead in the fleet and much of it in a plant. Drift makes that unsafe for us.
 
-**On real nodes** at 10% defects and labels within 5 s, the new alarm gained nothing. We had guessed that the second look was the waste there. The likelier cause is the minute: the sound seconds before the fault hold six times as many labelled defects as those after it, so no window shows the loss until a new one begins. HQ's stretches are five minutes long.
+**On real nodes** the last bad verdict came sooner in both runs at 2% defects. At 10%, with labels within 5 s, it came later in both. We had guessed that the second look was the waste there. The likelier cause is the minute: the sound seconds before the fault hold six times as many labelled defects as those after it, so no window shows the loss until a new one begins. HQ's stretches are five minutes long.
 No plant has such rates, so we did not build finer windows. In one run three lines of four were held after 40 s, and the last served until 83 s. HQ already counts a held plant's earlier parts, but too coarsely. It could hold the fleet once alarms hold most of its lines, as a plant does. That is not built.
