@@ -61,6 +61,9 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Several model names in chaos, and 2,000 in one lab](many-names-in-the-lab.md)
 - [Several models on a line, at HQ and in the agents](several-models.md)
 - [Several model names on one node](changeovers-on-the-node.md)
+- [A line's nodes share a product's names out](sharing-names-out.md)
+- [A node that has stepped aside passes its parts on](passing-parts-on.md)
+- [A line that changes product before its wave](a-line-that-changes-product.md)
 - [Announcements travel as one dated list](order-of-announcements.md)
 - [One part, and a share of it for each model](labels-for-several-models.md)
 
@@ -158,6 +161,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Fixed or content-defined chunks](chunking.md)
 - [Sources in order](source-order.md)
 - [A slow source says so](slow-sources.md)
+- [Slow machines in chaos](chaos-of-slow-machines.md)
+- [Who goes first on HQ's uplink](first-on-the-uplink.md)
 - [Filling a link that loses packets](lossy-links.md)
 - [Links with round trips of seconds](slow-links.md)
 - [Connections that a firewall has forgotten](forgotten-connections.md)
