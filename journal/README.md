@@ -74,6 +74,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Counts that were not the ones that decided](counts-that-decided.md)
 - [The gate's figures, case by case](gate-figures-by-case.md)
 - [Simulated models that err as real ones do, and an oracle](calibrated-models.md)
+- [First labels hold, and lost defects are weighed against gained ones](first-labels-hold.md)
+- [A loss on one node, or in one variant](a-loss-on-one-node.md)
 - [An alarm holds files](holding-files.md)
 - [Waiting on weak hints, and allowing for a lean that labels show](weak-hints-and-shown-leans.md)
 - [Mending the gate's rules where release 3 decided better](mending-the-gates-rules.md)
