@@ -52,8 +52,24 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) (decisions []plan.Dec
 			}
 		}
 	}
-	var affected, bare int
-	rows := s.rules.Account(clock.Now())
+	affected, bare := s.weighLines(byModel, receipt)
+	switch repeat := !slices.ContainsFunc(named, func(v plan.Version) bool { return !memory.WithdrawnHere(v) }); {
+	case affected == 0 || bare < affected || o.WithoutFallback || repeat:
+		return decisions, nil
+	case len(named) > 1:
+		return nil, rpc.Errorf(http.StatusConflict,
+			"nothing was rolled back: no line of %s has a good version besides %s that is not held or deleted. "+
+				"Leave out a version to go back to, or give --without-fallback", s.plan.Plant, prose.Some(named))
+	}
+	return nil, rpc.Errorf(http.StatusConflict,
+		"nothing was rolled back: no line of %s has another good version that is not held or deleted. To go back to %s, roll back the version that replaced it; "+
+			"to withdraw %[2]s all the same, give --without-fallback", s.plan.Plant, named[0])
+}
+
+// weighLines says in the receipt what the versions' withdrawal does to the lines. It counts the tracks that have one of them,
+// and those among them that are left with no sound version.
+func (s *site) weighLines(byModel map[fleet.ModelName][]plan.Version, receipt *api.Receipt) (affected, bare int) {
+	memory, rows := s.rules.Memory(), s.rules.Account(clock.Now())
 	for _, model := range slices.Sorted(maps.Keys(byModel)) {
 		versions := byModel[model]
 		for _, line := range s.plan.Lines {
@@ -80,17 +96,7 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) (decisions []plan.Dec
 			}
 		}
 	}
-	switch repeat := !slices.ContainsFunc(named, func(v plan.Version) bool { return !memory.WithdrawnHere(v) }); {
-	case affected == 0 || bare < affected || o.WithoutFallback || repeat:
-		return decisions, nil
-	case len(named) > 1:
-		return nil, rpc.Errorf(http.StatusConflict,
-			"nothing was rolled back: no line of %s has a good version besides %s that is not held or deleted. "+
-				"Leave out a version to go back to, or give --without-fallback", s.plan.Plant, prose.Some(named))
-	}
-	return nil, rpc.Errorf(http.StatusConflict,
-		"nothing was rolled back: no line of %s has another good version that is not held or deleted. To go back to %s, roll back the version that replaced it; "+
-			"to withdraw %[2]s all the same, give --without-fallback", s.plan.Plant, named[0])
+	return affected, bare
 }
 
 // twinsOf returns the plan's other versions that a plant's rollback of those files stops.

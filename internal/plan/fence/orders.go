@@ -105,14 +105,7 @@ func (f Fence) Suspended(v plan.Version) bool {
 			}
 			weighed, together = append(weighed, o), orders[i:]
 		}
-		stopped := func(r filedRelease) bool {
-			for j := range together {
-				if r.suspendedBy(&together[j]) && (j == 0 || together[j].InSetWith(&together[0].Decision)) {
-					return true
-				}
-			}
-			return false
-		}
+		stopped := func(r filedRelease) bool { return r.suspendedWith(together) }
 		rest := without(left, stopped)
 		good := func(r filedRelease) bool { return !f.IsFormer(r.Version) && !f.withOrders(orders[:i]).Held(r.Release) }
 		if len(rest) == 0 || len(rest) < len(left) && !slices.ContainsFunc(rest, good) && slices.ContainsFunc(left, good) {
@@ -134,6 +127,16 @@ type filedRelease struct {
 func (r *filedRelease) suspendedBy(o *plan.Order) bool {
 	// To fall back to the same files under another name would change nothing.
 	return o.Kind == plan.Suspension && (o.Version == r.Version || o.Digest == r.files.Digest && o.Model == r.files.Model)
+}
+
+// suspendedWith reports whether the first of the orders suspends the release, or another of its set.
+func (r *filedRelease) suspendedWith(orders plan.Orders) bool {
+	for i := range orders {
+		if r.suspendedBy(&orders[i]) && (i == 0 || orders[i].InSetWith(&orders[0].Decision)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (f Fence) withOrders(orders plan.Orders) Fence {
