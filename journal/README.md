@@ -208,6 +208,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Measuring again, in turn with release 3](against-release-3.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [The size of the source](size-of-the-source.md)
+- [Slowness makes no work](slowness-makes-no-work.md)
+- [Push the order, and pace what follows](push-then-pace.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [What a rollout and a rollback cost a plant](what-a-rollout-costs.md)
 - [Raw socket calls](raw-socket-calls.md)

@@ -1,0 +1,54 @@
+# Slowness makes no work
+
+## The problem
+
+On nearly full cores, a rollout tipped a plant into a collapse that outlasted its cause. `kestrel lab bench crowd` shows it: 100 nodes and their agents get one core, and HQ and the cameras others.
+Before these changes, on a machine at a load of 160, 54% of the parts were late or unjudged 5 to 10 s after the rollback's patience had ended. **With the cameras off, the plant still took 0.96 cores,** where it needs 0.3.
+
+A log of every call, in a second such run, showed where they went. For each node and second:
+
+| Stage | Hails | Agents' handshakes | Polls that an agent read |
+|---|---|---|---|
+| Before | 0 | 0 | 0.40 |
+| The rollout | 0.52 | 0.20 | 0.17 |
+| After the rollback | 2.45 | 0.51 | 0.15 |
+| With the cameras off | 1.43 | 1.78 | 0.89 |
+
+An agent gets one thread's share among hundreds. Calls to it time out, each timeout closes a connection, and the next call costs it a handshake. After 13 s without an answer each node hails all its neighbours every 3 s. We had expected false freezes to be a third loop, and they hardly occurred.
+
+## The three rules
+
+1. **A call that times out keeps its connection** for 30 s more (`rpc/linger.go`), and so does a poll's stream. Within a plant the kernel ends a connection in 3 s if the machine is gone, so one that stands leads to a slow machine, and a new one would not help.
+   With two calls of one kind overdue, further ones wait. A request that has not left by its deadline never leaves, since some carry ages. Through a proxy the kernel vouches for nothing, so a stream's limits stay as they were, and a call runs on for 3 s.
+2. **A neighbour rests 100 times as long as its last answer took,** up to 30 s. On sound machines nothing changes. A new plan or order, and a thaw, go to all. The prototype's two hails in 10 s would have slowed every plant without agents.
+   Our first version took a rested neighbour for a silent one once there was news, and searched on past it. An existing test caught that.
+3. **Agents admit lines to a small model** (`relay/admission.go`), in place of a wait of 30 ms for each earlier node. One line begins. Each that finishes makes room for two, while the agent's own timers are under 8 ms late on average.
+   An agent that does not cope admits one line 2 s after the last has finished. No rollback waits for this. The limit of 8 ms is our first choice, and was not tuned.
+
+## What each gains
+
+Eight labs ran side by side on 32 quiet cores, each with one core for its 100 nodes and agents. The rollout was ended after 15 s, and **had finished in none.** The core was 56 to 72% busy before it, so none collapsed.
+These are single runs. Two repeats are void: the host withheld over half of the cores, and no lab ran to its end.
+
+| Variant | Late in the rollout, of 12,000 | Stalls | Late in the rollback | Late 5 to 10 s after it |
+|---|---|---|---|---|
+| Release 5, with its fixed wait | 829 | 2 | 206 | 0 |
+| None of the rules, and no wait | 359 | 1 | 57 | 0 |
+| Rule 1 alone | 409 | 1 | 79 | 0 |
+| Rule 2 alone | 404 | 1 | 67 | 0 |
+| Rule 3 alone | 150 | 0 | 122 | 0 |
+| All three | 156 | 0 | 38 | 0 |
+| [One thread for each node](push-then-pace.md#waking-only-for-work) alone | 1,425 | 9 | 399 | 0 |
+| All four | 70 | 0 | 65 | 0 |
+
+No part went unjudged. So with room on the core, only admission gains anything. Rules 1 and 2 are for a core that is full, and we have no run of either alone on one.
+All three together, on the busy machine with the core 88% full beforehand, had 2.1% late in 30 s of a rollout, 0.6% late 5 to 10 s after the rollback, no part unjudged, no hail and almost no handshake. The two runs without them had lost 3,022 and 1,325 parts, at twice that load on the machine.
+
+With the one thread too, at a load of about 300, a rollout finished in 24 s with 2.5% late, and its rollback in 4.6 s with 15% late. The next 5 s had 5.2% late, and the 5 s after those 0.08%. No part went unjudged, and lines stalled four times.
+
+## What it costs, and what is left
+
+- On a full core a rollout takes as long as it must: 1 to 3 s for each line. With four cores, 100 nodes served it after 4.1 s on the busy machine.
+- A machine whose program hangs while its kernel lives keeps a poll's stream for 60 s, where it was 13. The other agent covers that.
+- Only the download of a model of up to 16 MiB is admitted. A larger one reaches all nodes together, and so does a wave whose version they have prefetched. Their loads can still fill shared cores.
+- Nothing helps if the parts alone need more than the cores. While the host withheld half of them, labs had up to 81% of their parts late before any rollout, with or without the rules.
