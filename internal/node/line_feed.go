@@ -39,7 +39,7 @@ type lineFeed[T any] struct {
 	repeat func() time.Duration
 }
 
-func (f lineFeed[T]) serve(_ context.Context, from pki.Name, theirs T) (T, error) {
+func (f lineFeed[T]) serve(_ context.Context, from pki.Name, theirs T) (T, error) { //nolint:unparam // rpc.Handle needs the error
 	f.hearIfInService(fleet.NodeID(from.ID), theirs)
 	return f.own(), nil
 }

@@ -12,7 +12,7 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-// queue is a plant of lines with one node each, which have all queued for v2.
+// queue is a plant of 30 lines with one node each, which have all queued for v2.
 type queue struct {
 	*Agent
 	now time.Duration
@@ -22,10 +22,10 @@ type queue struct {
 	most  int
 }
 
-func newQueue(lines int, held bool) *queue {
+func newQueue(held bool) *queue {
 	q := &queue{Agent: New(0, 1, 2, 1, Memory{}), now: time.Hour, began: map[fleet.NodeID]time.Duration{}}
 	p := &plan.Plan{Epoch: 2, Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{"v2": {Size: 1e6}}}
-	for i := range lines {
+	for i := range 30 {
 		id := fleet.NodeID(fmt.Sprintf("p01/l%02d/n1", i))
 		q.ids, p.Lines = append(q.ids, id), append(p.Lines, plan.Line{Line: fleet.Line{ID: id.Line(), Nodes: []fleet.Node{{ID: id}}}, Prefetch: "v2"})
 	}
@@ -58,7 +58,7 @@ func (q *queue) run(length, work, late time.Duration) {
 }
 
 func TestAnAgentThatCopesAdmitsEverMoreLinesAtOnce(t *testing.T) {
-	q := newQueue(30, true)
+	q := newQueue(true)
 	if q.run(80*time.Millisecond, 100*time.Millisecond, 0); len(q.began) != 1 {
 		t.Errorf("%d lines have begun before the first has finished", len(q.began))
 	}
@@ -68,21 +68,21 @@ func TestAnAgentThatCopesAdmitsEverMoreLinesAtOnce(t *testing.T) {
 }
 
 func TestAStarvedAgentAdmitsOneLineAtATimeAndAllInTheEnd(t *testing.T) {
-	q := newQueue(30, true)
+	q := newQueue(true)
 	if q.run(2*time.Minute, 300*time.Millisecond, 50*time.Millisecond); len(q.began) != 30 || q.most != 1 {
 		t.Errorf("%d of 30 lines have begun, and %d were at work at once", len(q.began), q.most)
 	}
 }
 
 func TestLinesThatNeverFinishHoldUpNoOther(t *testing.T) {
-	q := newQueue(30, true)
+	q := newQueue(true)
 	if q.run(6*time.Second, time.Hour, 0); len(q.began) != 30 {
 		t.Errorf("%d of 30 lines have begun", len(q.began))
 	}
 }
 
 func TestAModelThatIsLongOnItsWayDoesNotReachAllLinesAtOnce(t *testing.T) {
-	q := newQueue(30, false)
+	q := newQueue(false)
 	if q.run(time.Minute, time.Hour, 0); len(q.began) != 1 || q.Admitting() {
 		t.Errorf("%d lines have begun while the agent lacks the model", len(q.began))
 	}
