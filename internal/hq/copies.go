@@ -18,6 +18,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/snapshots"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -291,6 +292,10 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 	gathering, gathered := context.WithTimeout(ctx, rpc.MaxPollWait-time.Second)
 	defer gathered()
 	due, before := gathering.Done(), s.machine.recent.added.Load()
+	s.machine.keepers.hear(catchup.Agent{Plant: from.Plant(), Number: from.Number()}, req.Has)
+	// The keepers must have the log up to owed when patience ends.
+	var patience <-chan time.Time
+	owed := req.Has
 	for {
 		now := s.machine.current.Load()
 		ahead := now.Head() != req.Has.Head || now.entries > req.Has.Entries
@@ -303,8 +308,15 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 			}
 			return news, err
 		}
+		if waits && patience == nil && owed != now.position() {
+			owed, patience = now.position(), time.After(keeperPatience)
+		}
 		select {
 		case <-now.replaced:
+		case <-patience:
+			if patience = nil; !s.machine.keepers.hold(s.machine.current.Load(), owed) {
+				due = nil
+			}
 		case <-due:
 			due = nil
 		case <-ctx.Done():

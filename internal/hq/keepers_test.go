@@ -29,8 +29,8 @@ func TestAChangeIsSentAtOnceOnlyToTheKeepersAndThePlantsThatItTouches(t *testing
 	}
 	keepers := catchup.Keepers(plants)
 	others := slices.DeleteFunc(plants, func(id fleet.PlantID) bool { return slices.Contains(keepers, id) })
-	keeper, touched, untouched := agents[keepers[0]], agents[others[0]], agents[others[1]]
-	for _, a := range []*agent{keeper, touched, untouched} {
+	touched, untouched := agents[others[0]], agents[others[1]]
+	for _, a := range agents {
 		a.catchUp(1)
 		a.fetchCopy()
 	}
@@ -44,13 +44,27 @@ func TestAChangeIsSentAtOnceOnlyToTheKeepersAndThePlantsThatItTouches(t *testing
 		news, _ := rpc.Call[rpc.Copy](ctx, a.http, c.addrs[leader-1], rpc.PathCopy, rpc.CopyRequest{Has: a.copy.At, Plans: []plan.Point{a.plan.Point()}})
 		return news.At.Seq > a.copy.At.Seq
 	}
-	if soon := rpc.MaxPollWait * 3 / 4; !newsWithin(keeper, soon) || !newsWithin(touched, soon) {
+	// A poll says what its agent holds.
+	keep := func(plants []fleet.PlantID) {
+		for _, id := range plants {
+			agents[id].fetchCopy()
+			go rpc.Call[rpc.Copy](ctx, agents[id].http, c.addrs[leader-1], rpc.PathCopy, rpc.CopyRequest{Has: agents[id].copy.At}) //nolint:errcheck // it ends with the test
+		}
+	}
+	soon := rpc.MaxPollWait * 3 / 4
+	if !newsWithin(agents[keepers[0]], soon) || !newsWithin(touched, soon) {
 		t.Error("a keeper, or the plant of the rollout, waits for the change")
 	}
+	keep(keepers[:6])
+	if !newsWithin(untouched, soon) {
+		t.Error("another plant waits for a change that three keepers lack")
+	}
+	keep(keepers[6:7])
+	c.await("another plant to be spared a change that seven keepers have", func() bool { return !newsWithin(untouched, 4*keeperPatience) })
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if before := untouched.plan; untouched.poll(brief, leader) == nil || untouched.plan != before || newsWithin(untouched, time.Second) {
-		t.Error("another plant is sent a plan, or the change")
+	if before := untouched.plan; untouched.poll(brief, leader) == nil || untouched.plan != before {
+		t.Error("that plant is sent a plan")
 	}
 	if !newsWithin(untouched, 2*rpc.MaxPollWait) {
 		t.Error("that plant's poll ends without the change")

@@ -12,7 +12,8 @@ import (
 
 // Every plant keeps all of HQ's log, but only a few get each entry at once: the keepers, and the plants whose plans it
 // changes. The others get many entries together, so that one change does not cost every plant a message and a write.
-// HQ opens only once some keepers have called, since they may have changes that no other caller has.
+// HQ opens only once some keepers have called, since they may have changes that no other caller has. So the others go
+// without an entry only if so many keepers have it that one of them must be among those callers.
 const (
 	mostKeepers   = 9
 	keepersToOpen = 3
@@ -40,6 +41,23 @@ func awaitedKeepers(plants []fleet.PlantID, called map[fleet.PlantID]bool) []fle
 		return nil
 	}
 	return absent
+}
+
+// Receipts has the places at which agents have last said that their copies end.
+type Receipts map[Agent]plan.LogPosition
+
+// Cover reports whether any keepers that may open HQ include one whose agents all have the state's log up to the place.
+func (r Receipts) Cover(s *rollout.State, keepers []fleet.PlantID, upTo plan.LogPosition) bool {
+	lacking := 0
+	for _, plant := range keepers {
+		if slices.ContainsFunc(s.AgentsAtWork(plant), func(number int) bool {
+			has := r[Agent{plant, number}]
+			return has.Seq < upTo.Seq || has.Entries < upTo.Entries || !s.Continues(has.Head)
+		}) {
+			lacking++
+		}
+	}
+	return lacking < keepersToOpen
 }
 
 // MayWait reports whether a plant that is no keeper can do without the entries that its copy lacks. It cannot if they

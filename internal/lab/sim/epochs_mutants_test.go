@@ -24,6 +24,7 @@ var busyPlantMutants = []mutant{
 // TestHQLosesNoChangeThatOnlyItsKeepersHave catches these.
 var keeperMutants = []mutant{
 	{"HQ opens only once keepers have called", "hq/catchup/catchup.go", "half && len(keepers) == 0", "half"},
-	{"two keepers are not enough", "hq/catchup/keepers.go", "keepersToOpen = 3", "keepersToOpen = 2"},
+	{"two keepers are not enough", "hq/catchup/keepers.go", "len(absent) >= keepersToOpen", "len(absent) >= keepersToOpen-1"},
+	{"every plant gets a change that three keepers lack", "hq/catchup/keepers.go", "lacking < keepersToOpen", "lacking <= keepersToOpen"},
 	{"a plant's copy has the change behind its plan", "hq/catchup/keepers.go", ">= rollout.PlanEpoch(s, plant)", "> 0"},
 }

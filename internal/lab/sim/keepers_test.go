@@ -40,16 +40,25 @@ func loseDisksAmongManyPlants(seed uint64, log func(string, ...any)) *world {
 	do(rollout.ApplyFleet{File: must(fleet.Parse("fleet.yaml", []byte(text))), Initial: "v1"})
 	do(rollout.Trust(trust.Enrol{Applicants: agents}))
 
-	// HQ must bear two keepers that are cut off while it makes the changes, and that call first afterwards.
+	// Some keepers are cut off while HQ makes the changes, and may call first afterwards. They are never half of the plants.
 	old, keepers := s, catchup.Keepers(s.Enrolled())
-	cutOff := []fleet.PlantID{pick(w, keepers), pick(w, keepers)}
+	cutOff := slices.Clone(keepers)
+	w.Shuffle(len(cutOff), func(i, j int) { cutOff[i], cutOff[j] = cutOff[j], cutOff[i] })
+	cutOff = cutOff[:min(pick(w, []int{2, 2, 3, 3, 6, 9}), (len(plants)-1)/2)]
+	receipts := catchup.Receipts{}
 	copies, plans := map[fleet.PlantID]*rollout.State{}, map[fleet.PlantID]plan.Point{}
 	for i := range 6 {
+		at := plan.LogPosition{Head: s.Head()}
+		for _, id := range keepers {
+			if i == 0 || !slices.Contains(cutOff, id) {
+				receipts[catchup.Agent{Plant: id, Number: 1}] = at
+			}
+		}
 		for _, id := range plants {
 			if i > 0 && slices.Contains(cutOff, id) {
 				continue
 			}
-			if plans[id] = s.Plan(id).Point(); i == 0 || slices.Contains(keepers, id) || !catchup.MayWait(s, id, copies[id].Head()) {
+			if plans[id] = s.Plan(id).Point(); i == 0 || slices.Contains(keepers, id) || !catchup.MayWait(s, id, copies[id].Head()) || !receipts.Cover(s, keepers, at) {
 				copies[id] = s
 			}
 		}
