@@ -138,6 +138,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [A candidate that dies on its first part](a-candidates-first-part.md)
 - [Line mates that disagree](mates-that-disagree.md)
 - [Scores that move, and what a load cannot see](scores-that-move.md)
+- [One version for every kind of PC](variants.md)
 - [A model that slows down, or does not fit](slow-and-starved-models.md)
 - [One check of frames for every version](doubtful-frames.md)
 - [Numbered replies, without breaking a runner](numbered-replies.md)
