@@ -34,7 +34,7 @@ A plant counts only rejects by machine. A line with few defects passes partly on
 **What it costs.** A mixed line needs its ten labelled defects for each variant. A standby of its own kind that gets no parts keeps its line waiting until a person decides.
 
 `kestrel lab bench gate --match "Five kinds"` has a fleet of five kinds. With second looks and seed 7611, a variant that misses half of the defects gave verdicts in 0 of 100 rollouts, and one that loses eight points on a tenth of the nodes was promoted in 0 of 100.
-How often a sound version with five variants is withdrawn, and how much longer it takes, is not yet measured. The bench lets every node run the shadow.
+A sound version shipped in 24 of 24, in a median of 154 minutes. That is too few runs to show that under 1% are withdrawn. The bench lets every node run the shadow.
 
 ## A node whose tags change
 
