@@ -11,8 +11,10 @@ and a wide wave leaves 3,000 lifted ones. The step kept the leader's lock for ov
 
 Lifted holds now have an index by scope. The test counts bytes: four times the lines took 13 times as many.
 
-The benchmark then passed, in its one run. That was before the changes to assessments, gates and the search for a plant, and took 0.72 cores at rest, 2.99 in the busiest second, and 530 to 1,278 MB. `status` took 150 ms.
-`rollback --wait` took 10.7 s. The profiles suggest that the leader changed meanwhile, on cores that the benchmark shared with other tests.
+The benchmark then passed, in two runs of two. The manual has the second. The first was before the changes to assessments, gates and the search for a plant, and took 0.72 cores at rest, 2.99 in the busiest second, and 530 to 1,278 MB. `status` took 150 ms.
+`rollback --wait` took 10.7 s. In the second it took 9.8 s, of which the plans took 4.7. We have not found the rest. The first run's profiles suggest a change of leader on starved cores, but the confirmations of 2,000 agents now also come together, and that may be the cause.
+
+A comparison in turn with release 5, on 32 quiet cores with 100 plants and 2,000 names, gave no ratio. We had allowed each run 85 s, which cut off all three of release 5 and two of this release. The manual has the one that ended.
 
 ## Where the rest went
 
