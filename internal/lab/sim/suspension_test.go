@@ -221,6 +221,9 @@ func (w *world) setOf(o plan.Order) plan.Orders {
 }
 
 func (w *world) commitNow(req rollout.Request) {
+	if w.hq.roll != nil {
+		return // a closed HQ commits nothing
+	}
 	change := w.hq.propose(req)
 	if change == nil {
 		return
