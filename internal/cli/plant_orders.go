@@ -34,7 +34,7 @@ When HQ hears of it, it holds the version's rollout; it does not roll back other
 		}
 		return order, err
 	})
-	cmd.Args = arguments(1, api.MaxRollbackSet)
+	cmd.Args = versionsToRollBack(cmd, new([]string))
 	cmd.Flags().BoolVar(&withoutFallback, "without-fallback", false, "withdraw it although none of its lines has another good version")
 	return cmd
 }

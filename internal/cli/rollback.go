@@ -54,18 +54,13 @@ It names the nodes that it takes to be off because they are in maintenance or re
   kestrel rollback --meta backbone=vit-3 --dry-run`,
 	}
 	meta := cmd.Flags().StringArray("meta", nil, "also withdraw every version that was published with this `KEY=VALUE`; if repeated, with all of them")
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if len(*meta) > 0 {
-			return nil
-		}
-		return arguments(1, api.MaxRollbackSet)(cmd, args)
-	}
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say what each line would do, and change nothing")
 	cmd.Flags().Var(&to, "to", "the version to return to, instead of each line's newest good one")
 	cmd.Flags().BoolVar(&withoutFallback, "without-fallback", false, "go ahead even if none of its lines has another good version")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node has confirmed, and name those that have not")
 	withTimeout := timeoutFlag(cmd, plan.RollbackPromise)
 	options := changeFlags(cmd, false)
+	cmd.Args = versionsToRollBack(cmd, meta)
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) (err error) {
 		set := api.RollbackSet{WithoutFallback: withoutFallback}

@@ -7,7 +7,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
@@ -15,6 +19,38 @@ import (
 	"kestrel/internal/platform/prose"
 	"kestrel/internal/ui/words"
 )
+
+// versionsToRollBack checks the arguments of a rollback, which must have its --reason by now. A rollback cannot be undone,
+// so a set takes no version that could be the rest of an unquoted reason.
+func versionsToRollBack(cmd *cobra.Command, meta *[]string) cobra.PositionalArgs {
+	flag := cmd.Flags().Lookup("reason")
+	reason := &placedReason{Value: flag.Value, flags: cmd.Flags(), unquotedAt: math.MaxInt}
+	flag.Value = reason
+	return func(cmd *cobra.Command, args []string) error {
+		if several := len(args) > 1 || len(*meta) > 0; several && reason.unquotedAt < len(args) {
+			return fmt.Errorf("nothing was rolled back: %q follows --reason, and may be a part of it. Name the versions first, and quote a reason that has spaces",
+				args[reason.unquotedAt])
+		}
+		if len(*meta) > 0 {
+			return nil
+		}
+		return arguments(1, api.MaxRollbackSet)(cmd, args)
+	}
+}
+
+// placedReason notes how many arguments came before a reason of one word. One with spaces was quoted, and so is whole.
+type placedReason struct {
+	pflag.Value
+	flags      *pflag.FlagSet
+	unquotedAt int
+}
+
+func (r *placedReason) Set(text string) error {
+	if !strings.Contains(text, " ") {
+		r.unquotedAt = min(r.unquotedAt, r.flags.NArg())
+	}
+	return r.Value.Set(text)
+}
 
 func parseVersions(args []string) (versions []plan.Version, _ error) {
 	for _, arg := range args {
