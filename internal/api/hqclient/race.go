@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -62,7 +63,12 @@ type attempt struct {
 
 // answered reports whether the replica gave a result or a refusal, rather than an excuse.
 func (a attempt) answered() bool {
-	return !a.lost() && rpc.StatusOf(a.err) != http.StatusServiceUnavailable
+	return !a.lost() && !a.lacksCall() && rpc.StatusOf(a.err) != http.StatusServiceUnavailable
+}
+
+// lacksCall reports whether the replica does not know the call. During an upgrade, another one may still act on it.
+func (a attempt) lacksCall() bool {
+	return rpc.StatusOf(a.err) == http.StatusNotFound && strings.HasPrefix(a.err.Error(), "HQ has no call ")
 }
 
 // lost reports whether the request may have done anything, for all that the client knows.
@@ -181,6 +187,10 @@ func (c *Client) explain(ctx context.Context, req request, failed []attempt) err
 	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("%w: %w", kind, ctx.Err())
+	}
+	mayKnowCall := func(a attempt) bool { return !a.lacksCall() && (rpc.StatusOf(a.err) != 0 || req.changes && a.sent) }
+	if i := slices.IndexFunc(failed, attempt.lacksCall); i >= 0 && !slices.ContainsFunc(failed, mayKnowCall) {
+		return fmt.Errorf("%w. HQ may run an older release than this program", failed[i].err)
 	}
 	return fmt.Errorf("%w:%s", kind, strings.Join(lines, ""))
 }
