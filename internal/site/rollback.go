@@ -32,38 +32,49 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) (decisions []plan.Dec
 	*receipt = api.Receipt{}
 	byModel := map[fleet.ModelName][]plan.Version{}
 	for _, v := range named {
-		files, known := s.rules.Files(v)
-		if !known && !slices.Contains(memory.Withdrawn, v) {
+		if _, known := s.rules.Files(v); !known && !slices.Contains(memory.Withdrawn, v) {
 			return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, v)
 		}
-		rollback := s.plan.Informed(plan.Local{Kind: o.Kind, Version: v})
-		if rollback.Kind == plan.RepeatedRollback {
-			stopped := func(later plan.Version) bool { return memory.WithdrawnHere(later) || slices.Contains(named, later) }
-			receipt.SameFiles = append(receipt.SameFiles, slices.DeleteFunc(s.plan.RepublishedAs(v), stopped)...)
-		}
-		for _, name := range append([]plan.Version{v}, twinsOf(s.plan, rollback, files)...) {
-			if slices.Contains(byModel[files.Model], name) {
-				continue
-			}
-			byModel[files.Model] = append(byModel[files.Model], name)
-			decisions = append(decisions, plan.Decision{Local: plan.Local{Kind: o.Kind, Version: name}})
-			if !slices.Contains(named, name) {
-				receipt.Twins = append(receipt.Twins, name)
-			}
-		}
+		decisions = append(decisions, s.decisionsFor(o.Kind, v, named, byModel, receipt)...)
 	}
 	affected, bare := s.weighLines(byModel, receipt)
-	switch repeat := !slices.ContainsFunc(named, func(v plan.Version) bool { return !memory.WithdrawnHere(v) }); {
-	case affected == 0 || bare < affected || o.WithoutFallback || repeat:
+	repeat := !slices.ContainsFunc(named, func(v plan.Version) bool { return !memory.WithdrawnHere(v) })
+	if affected == 0 || bare < affected || o.WithoutFallback || repeat {
 		return decisions, nil
-	case len(named) > 1:
-		return nil, rpc.Errorf(http.StatusConflict,
-			"nothing was rolled back: no line of %s has a good version besides %s that is not held or deleted. "+
-				"Leave out a version to go back to, or give --without-fallback", s.plan.Plant, prose.Some(named))
 	}
-	return nil, rpc.Errorf(http.StatusConflict,
+	return nil, errNoFallback(s.plan.Plant, named)
+}
+
+// decisionsFor returns those that withdraw one of the named versions and its twins, and notes them by model name.
+func (s *site) decisionsFor(kind plan.LocalKind, v plan.Version, named []plan.Version, byModel map[fleet.ModelName][]plan.Version, receipt *api.Receipt) (decisions []plan.Decision) {
+	files, _ := s.rules.Files(v)
+	rollback, memory := s.plan.Informed(plan.Local{Kind: kind, Version: v}), s.rules.Memory()
+	if rollback.Kind == plan.RepeatedRollback {
+		stopped := func(later plan.Version) bool { return memory.WithdrawnHere(later) || slices.Contains(named, later) }
+		receipt.SameFiles = append(receipt.SameFiles, slices.DeleteFunc(s.plan.RepublishedAs(v), stopped)...)
+	}
+	for _, name := range append([]plan.Version{v}, twinsOf(s.plan, rollback, files)...) {
+		if slices.Contains(byModel[files.Model], name) {
+			continue
+		}
+		byModel[files.Model] = append(byModel[files.Model], name)
+		decisions = append(decisions, plan.Decision{Local: plan.Local{Kind: kind, Version: name}})
+		if !slices.Contains(named, name) {
+			receipt.Twins = append(receipt.Twins, name)
+		}
+	}
+	return decisions
+}
+
+func errNoFallback(plant fleet.PlantID, named []plan.Version) error {
+	if len(named) > 1 {
+		return rpc.Errorf(http.StatusConflict,
+			"nothing was rolled back: no line of %s has a good version besides %s that is not held or deleted. "+
+				"Leave out a version to go back to, or give --without-fallback", plant, prose.Some(named))
+	}
+	return rpc.Errorf(http.StatusConflict,
 		"nothing was rolled back: no line of %s has another good version that is not held or deleted. To go back to %s, roll back the version that replaced it; "+
-			"to withdraw %[2]s all the same, give --without-fallback", s.plan.Plant, named[0])
+			"to withdraw %[2]s all the same, give --without-fallback", plant, named[0])
 }
 
 // weighLines says in the receipt what the versions' withdrawal does to the lines. It counts the tracks that have one of them,

@@ -32,7 +32,7 @@ func TestAnEmergencyOpensWindowsAndFreezesForItsOwnRolloutOnly(t *testing.T) {
 			if h.wantOffers("p01/l01", "a2"); !slices.Contains(h.lease.Lease("p01/l01"), "a2") || h.s.Rollouts["a2"].Phase != api.Running {
 				t.Errorf("the rollout is %s, and the word is %+v", h.s.Rollouts["a2"].Phase, h.lease)
 			}
-			h.promote("a2")
+			h.promoteA2()
 		})
 	}
 }

@@ -133,7 +133,7 @@ func TestStatusListsTheHoldOfARestingProductAndCallsNobody(t *testing.T) {
 		if ground == plan.GroundIdle {
 			h.do(rollout.Heard{Plant: "p01", Local: plan.Hold{Version: "a2", Since: r.Since, Scope: "p01/l02"}.Local(ground)})
 		}
-		h.promote("a2")
+		h.promoteA2()
 		h.now += 25 * time.Hour
 		for _, serving := range []plan.Version{"a1", "b1", "a1"} {
 			h.runs("p01/l02", serving)

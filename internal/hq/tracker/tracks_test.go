@@ -99,7 +99,8 @@ func (h *works) spec(text string) rollout.Spec {
 	return spec
 }
 
-func (h *works) promote(v plan.Version) {
+func (h *works) promoteA2() {
+	const v = "a2"
 	for r := h.s.Rollouts[v]; r.Phase.Active(); r = h.s.Rollouts[v] {
 		j := rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}}
 		j.Taken = map[fleet.LineID]plan.Epoch{"p01/l01": r.Since}
@@ -155,7 +156,7 @@ func TestAParkedTrackTriesAReleaseInShadowWhenItNextRuns(t *testing.T) {
 	h := newWorks(t)
 	h.runs("p01/l01", "a1")
 	h.do(rollout.Start{Spec: h.spec("{version: a2, waves: [{on: p01/l01}, {on: '*'}]}")})
-	h.promote("a2")
+	h.promoteA2()
 	h.runs("p01/l01", "a2")
 	if h.wantOffers("p01/l02", ""); len(h.s.Holds) > 0 || slices.Contains(h.lease.Lease("p01/l02"), "a2") || !slices.Contains(h.lease.Lease("p01/l01"), "a2") {
 		t.Errorf("while it is parked, HQ has the holds %v and gives the word %+v", h.s.Holds, h.lease)

@@ -90,12 +90,7 @@ func (f Fence) Suspended(v plan.Version) bool {
 	if last < 0 {
 		return false
 	}
-	var left []filedRelease
-	for _, r := range f.track.Good {
-		if r.Taken() && !f.Withdrawn(r.Version) && !f.Deleted(r) {
-			left = append(left, filedRelease{r, f.memory.Plan.Files(r.Version)})
-		}
-	}
+	left := f.filedFallbacks()
 	var weighed []*plan.Decision
 	for i := range orders[:last+1] {
 		together := orders[i : i+1]
@@ -143,4 +138,14 @@ func (f Fence) withOrders(orders plan.Orders) Fence {
 	f.memory = new(*f.memory)
 	f.memory.Orders = orders
 	return f
+}
+
+// filedFallbacks returns the releases that the line could serve if no order stood.
+func (f Fence) filedFallbacks() (all []filedRelease) {
+	for _, r := range f.track.Good {
+		if r.Taken() && !f.Withdrawn(r.Version) && !f.Deleted(r) {
+			all = append(all, filedRelease{r, f.memory.Plan.Files(r.Version)})
+		}
+	}
+	return all
 }

@@ -81,6 +81,15 @@ func (u urgency) rank() plan.Rank {
 	}
 }
 
+// isChosen reports whether a rollback has named the version for the track.
+func (a *Agent) isChosen(track fleet.TrackID, v plan.Version) bool {
+	return a.memory.Track(track).Place(plan.Release{Version: v}).Stage() == plan.Chosen
+}
+
+func (a *Agent) mayStock(u urgency, v plan.Version) bool {
+	return v != "" && a.hasRoomFor(u, v) && !a.fitsNoNode(v)
+}
+
 // listStock works out the versions that belong in the plant's cache, most urgent first, and the names that it lacks.
 func (a *Agent) listStock() {
 	var lists [urgencies][]plan.Version
@@ -96,13 +105,13 @@ func (a *Agent) listStock() {
 			stopped := asked && a.judgesWithStopped(line.Line, model)
 			a.listTrack(a.memory.Track(id), needed[model], func(u urgency, v plan.Version) {
 				ready = ready || u == running && a.onDisk(v)
-				if u == running && (stopped || a.memory.Track(id).Place(plan.Release{Version: v}).Stage() == plan.Chosen) {
+				if u == running && (stopped || a.isChosen(id, v)) {
 					u = rescue
 				}
 				if !loaded {
 					u = u.parked()
 				}
-				if v != "" && a.hasRoomFor(u, v) && !a.fitsNoNode(v) {
+				if a.mayStock(u, v) {
 					lists[u] = append(lists[u], v)
 				}
 			})
