@@ -72,8 +72,12 @@ func loseDisksAmongManyPlants(seed uint64, log func(string, ...any)) *world {
 		}
 	}
 
-	lost, roll := s, catchup.NewRoll()
-	s = pick(w, []*rollout.State{old, rollout.New("sim", plan.Digest{})})
+	return w.catchUpFrom(plants, copies, plans, s, pick(w, []*rollout.State{old, rollout.New("sim", plan.Digest{})}))
+}
+
+// catchUpFrom has the plants call an HQ that is back at the state s, until it opens. It must then have all that it had lost.
+func (w *world) catchUpFrom(plants []fleet.PlantID, copies map[fleet.PlantID]*rollout.State, plans map[fleet.PlantID]plan.Point, lost, s *rollout.State) *world {
+	roll := catchup.NewRoll()
 	w.Shuffle(len(plants), func(i, j int) { plants[i], plants[j] = plants[j], plants[i] })
 	if w.chance(0.5) {
 		knowsAll := func(id fleet.PlantID) int { return map[bool]int{true: 1}[copies[id] == lost] }
