@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -88,5 +89,21 @@ func askToPrepare(ctx context.Context, nodes []fleet.Node, p api.Prepare,
 		}
 	}
 	calls.Wait()
+	checkLineMates(answers)
 	return answers
+}
+
+// checkLineMates takes back the "ready" of a node that leaves a name to its line mates, if each of those is silent or leaves it
+// too. The node goes by what they said some seconds ago.
+func checkLineMates(answers []api.PreparedNode) {
+	for i, n := range answers {
+		for _, model := range n.OnLineMates {
+			keeps := func(mate api.PreparedNode) bool {
+				return mate.State != api.PrepareSilent && !slices.Contains(mate.OnLineMates, model)
+			}
+			if n.State == api.PrepareReady && !slices.ContainsFunc(answers, keeps) {
+				answers[i].State, answers[i].Reason = api.PrepareLoading, fmt.Sprintf("no node that answers has %s loaded", model)
+			}
+		}
+	}
 }

@@ -48,3 +48,26 @@ func TestANodeIsCalledReadyOnlyIfItStillIsAfterTheWaitForItsMate(t *testing.T) {
 		})
 	}
 }
+
+func TestALineIsNotReadyForANameThatOnlyASilentNodeHad(t *testing.T) {
+	hub := []fleet.ModelName{"hub"}
+	for name, c := range map[string]struct {
+		mate api.PreparedNode
+		want api.PrepareState
+	}{
+		"the mate has it":        {api.PreparedNode{ID: "mate", State: api.PrepareReady}, api.PrepareReady},
+		"the mate is dead":       {api.PreparedNode{}, api.PrepareLoading},
+		"the mate leaves it too": {api.PreparedNode{ID: "mate", State: api.PrepareReady, OnLineMates: hub}, api.PrepareLoading},
+	} {
+		nodes := []fleet.Node{{ID: "full"}, {ID: "mate"}}
+		answers := askToPrepare(t.Context(), nodes, api.Prepare{Models: hub}, func(_ context.Context, id fleet.NodeID, _ poll.Prepare) (api.PreparedNode, error) {
+			if id == "mate" {
+				return c.mate, nil
+			}
+			return api.PreparedNode{ID: id, State: api.PrepareReady, OnLineMates: hub}, nil
+		})
+		if answers[0].State != c.want {
+			t.Errorf("if %s, the answers are %+v", name, answers)
+		}
+	}
+}
