@@ -148,11 +148,21 @@ func drawHeadline(p *page, scope fleet.Scope, s api.Status, c words.Census) {
 		p.line(title, plain.of("  epoch %d  no nodes yet: publish a model, then 'kestrel fleet apply fleet.yaml --initial VERSION'", s.Epoch))
 		return
 	}
-	line := append([]span{title, plain.of("  epoch %d  %s: ", s.Epoch, prose.Count(c.Nodes, "node"))}, totals(c)...)
+	line := append([]span{title, plain.of("  %s  %s: ", epochOf(scope, s), prose.Count(c.Nodes, "node"))}, totals(c)...)
 	if serving := c.Serving(); serving != "" {
 		line = append(line, plain.of("  (%s)", serving))
 	}
 	p.line(line...)
+}
+
+// epochOf names the epoch that the scope's machines should have, which for a plant may be lower than the fleet's.
+func epochOf(scope fleet.Scope, s api.Status) string {
+	if scope != fleet.Everything && len(s.Plants) == 1 {
+		if own := s.Plants[0].PlanEpoch; own != 0 && own != s.Epoch {
+			return fmt.Sprintf("epoch %d (the fleet's is %d)", own, s.Epoch)
+		}
+	}
+	return fmt.Sprintf("epoch %d", s.Epoch)
 }
 
 // drawRollbacks shows those that some node has not confirmed. Without a majority there are no reports, and finished ones
