@@ -38,7 +38,7 @@ With plans out of the way, each change still went to every agent as an entry for
 | Every plant gets entries every 20 s | A loss of HQ's disks would lose up to 20 s of acknowledged changes |
 | **Nine keepers and the touched plants at once, and the others every 20 s** | Chosen. Each copy is still a whole prefix of the log. HQ opens only once three keepers have called, besides half of all plants |
 
-Before, a change was lost if every caller had been cut off when it was made. Now it is enough that the keepers and touched plants among the callers were, and that HQ lost its disks within 20 s of it. To wait for five keepers would narrow that. But with a random 12 of 24 plants absent, HQ would then stay closed in half of all cases, and with three it does in 5%. Up to nine plants nothing changes, and up to 12 any half has three keepers.
+As first built, this [lost changes while keepers were away](#what-a-tester-found), so the others now wait only for entries that seven keepers have confirmed. With a random 12 of 24 plants absent, HQ stays closed in 5% of all cases. If it waited for five keepers, it would in half. Up to nine plants nothing changes, and up to 12 any half has three keepers.
 
 ## The old test could not pass
 
@@ -68,3 +68,31 @@ The new plans follow from the nodes' saves. The last build has sections too, whi
 - The leader compares plans when it decides a change. Among 1,000 plants and 100,000 nodes, that took 100 to 160 ms for a rollout to all, and a rollback can queue behind it. A rollout to one plant took as long while the leader compared every plant that had the name, and now takes under 2 ms.
 - Each change still wakes every agent's polls at each replica, only for them to wait again.
 - A plant that no lost change has touched follows an HQ that was opened without those. If an admin then restores the lost history, that plant has diverged and must rejoin. The simulation found this, since its admin never had to.
+
+## What a tester found
+
+A model that had written none of this tried it on real processes, beside release 5.
+
+**HQ lost an acknowledged freeze, although every plant called.** Among 12 plants, the keepers' agents were down for a few seconds. The freeze touched no plan, so the three other plants were to get it 20 s later, and HQ lost its disks 3 s after it. Release 5 kept it. The rule had guessed that keepers have an entry. Now an agent's next poll is its receipt. Unless seven keepers have given theirs within half a second, every plant gets the entry. Any three keepers that let HQ open then include one that has it. A change of the keepers goes to all at once.
+
+| For 30 changes in one of 14 plants, in single runs | Sent to a plant that is no keeper, before | After |
+|---|---|---|
+| All keepers are up | 6.6 kB | 6.6 kB |
+| Two are down | 2.1 kB | 2.0 kB |
+| Three are down | 6.7 kB | 24 kB. A keeper gets 29 |
+
+To drop the keepers would have been simpler, but each change would again cost every plant a write. What is left: while keepers are away, a change takes up to a second longer to reach a plant than in release 5. And `force-start` without the keepers can lose 20 s of changes. The lab's `cut` hid the bug, since it hands over HQ's last answers when it heals.
+
+**A plant whose own plan keeps changing still gets no lease.** Rollouts started and ended on one line, and another line of that plant waited for a minute and never served its version. That took eight changes a second at 120 ms, or four at 300 ms. There are two causes, by reading. HQ's answer names a newer plan than the plant has. And each new plan ends the node's poll before an exchange that began after it has returned. So it is not enough to accept a lease under a later plan. The agent would also have to hold plans back from its nodes for a round trip, which delays cancels and holds, or a lease would have to outlive its poll. Neither was built, and the case is a known issue.
+
+**Lesser.** `status PLANT` put the fleet's epoch above agents with a lower one, which read as lag. One mutant had ceased to break anything when the leader came to compare fewer plans.
+
+**What held.**
+
+- An upgrade from release 5 under traffic, with a rollback at each stage, HQ's way back to release 5, and `raise-level` with a replica down or old.
+- Ten changes of leader between the two releases, some on empty disks. An untouched plant kept its candidate throughout.
+- A node of release 5 that came back with a rolled-back version, in a cut-off plant that had gone over to sections. It left that version on a stop order, and warned that its verdicts were marked.
+- Restores, forced starts and rejoins among plants of different epochs.
+- A build that compared every untouched plan, list of revocations and set of sections after each change found no difference in those labs, or in whole-fleet tests of variants, holds and restores. Random commands showed one: after a version comes back from the archive, a replica's cached list of revocations can differ from a new one. By reading, only the epoch that it names for HQ's run differs, and both are true.
+
+A plant that no lost change has touched now follows an HQ that was opened without those changes, and gives up its copy of them. So `hq restore --from-plant` must name a plant that has diverged.

@@ -11,3 +11,5 @@
 **Test.** `TestANodeGetsALeaseWhileTheEpochOutrunsItsPlantsLink`, in `lab/sim`.
 
 **Cost.** See there.
+
+**Still open.** A plant whose own plan changes that often gets no lease either. [What a tester found](../an-epoch-for-each-plant.md#what-a-tester-found) has the figures, and what a fix would take.

@@ -641,10 +641,10 @@ func runMixed(seed uint64, log func(string, ...any)) *world {
 	}
 	for _, model := range c.names {
 		c.changeTo(model)
-		c.await(fmt.Sprint("every node serves ", model, " unmarked, under HQ's epoch"), plan.RollbackPromise, func() bool {
+		c.await(fmt.Sprint("every node serves ", model, " unmarked, under its plant's newest plan"), plan.RollbackPromise, func() bool {
 			return !slices.ContainsFunc(c.line, func(n *node) bool {
 				d := n.orders.Duties[model]
-				return d.Epoch < c.hq.state().Plan(n.plant.id).Epoch || d.Reinspect
+				return d.Epoch < c.hq.state().Plan(n.plant.id).Epoch || !c.hq.hasNewest(n.plant, d.Epoch) || d.Reinspect
 			})
 		})
 	}

@@ -18,7 +18,7 @@ var busyPlantMutants = []mutant{
 	{"a lease is for the plant's epoch, not the fleet's", "hq/rollout/plan_epochs.go", "max(PlanEpoch(s, plant), min(has, s.Epoch))", "s.Epoch"},
 	{"a plan that another replica has dated later is confirmed", "hq/rollout/plan_epochs.go", "max(PlanEpoch(s, plant), min(has, s.Epoch))", "PlanEpoch(s, plant)"},
 	{"a plan that a change has touched is not confirmed", "hq/rollout/plan_epochs.go", "max(PlanEpoch(s, plant), min(has, s.Epoch))", "min(has, s.Epoch)"},
-	{"a change that leaves a plan alone does not touch it", "hq/rollout/touched.go", "r.isHeld(plant) || r.differs(plant)", "true"},
+	{"a change that leaves a plan alone does not touch it", "hq/rollout/touched.go", "&Touched{Plants: slices.Sorted(maps.Keys(r.plants))}", "nil"},
 }
 
 // TestHQLosesNoChangeThatOnlyItsKeepersHave catches these.

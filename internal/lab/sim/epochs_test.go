@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 var epochSchedules = flag.Uint64("epoch-schedules", 20, "how many schedules with a busy neighbour to run")
@@ -80,6 +82,28 @@ func (h *hq) hasNewest(p *plant, epoch plan.Epoch) bool {
 	return signed != nil && h.state().Knows(p.id, h.opened[signed].Point()) && content(h.opened[signed]) == content(h.state().Plan(p.id))
 }
 
+func endlessRollout(v plan.Version, on fleet.Scope) rollout.Command {
+	text := fmt.Sprintf("{version: %s, waves: [{on: [%s]}], gate: {min_soak: 1h}}", v, on)
+	return rollout.Start{Spec: must(rollout.ParseSpec("rollout.yaml", []byte(text)))}
+}
+
+// startAndCancel starts and cancels a rollout in turn, with the gap between two changes. It calls each after every change.
+func (w *world) startAndCancel(v plan.Version, on fleet.Scope, gap, lasting time.Duration, each func()) {
+	for end := w.now + lasting; w.now < end && w.breach == ""; w.runFor(gap) {
+		c := endlessRollout(v, on)
+		if w.hq.state().Targets[v] != nil {
+			c = rollout.Cancel{Version: v}
+		}
+		change := w.hq.propose(rollout.Request{By: "operator", Reason: fmt.Sprint("at ", w.now), Command: c})
+		if change == nil {
+			w.fail("HQ refuses %T", c)
+			return
+		}
+		w.hq.commit(change)
+		each()
+	}
+}
+
 // besideABusyPlant gives a distant plant a rollout, while others start and end in p1 several times in each round trip.
 func besideABusyPlant(seed uint64, log func(string, ...any)) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 2)), log: log, seen: map[string]int{}}
@@ -87,30 +111,12 @@ func besideABusyPlant(seed uint64, log func(string, ...any)) *world {
 	far := w.plants[1]
 	far.delay = w.between(150*time.Millisecond, 750*time.Millisecond)
 	w.runFor(20 * time.Second)
-	start := func(v plan.Version, p *plant) rollout.Command {
-		text := fmt.Sprintf("{version: %s, waves: [{on: [%s]}], gate: {min_soak: 1h}}", v, p.id)
-		return rollout.Start{Spec: must(rollout.ParseSpec("rollout.yaml", []byte(text)))}
-	}
 	other, own := w.hq.publish(), w.hq.publish()
-	busy := func(d time.Duration, each func()) {
-		for end := w.now + d; w.now < end && w.breach == ""; w.runFor(far.delay) {
-			c := start(other, w.plants[0])
-			if len(w.hq.state().ActiveIn("p1")) > 0 {
-				c = rollout.Cancel{Version: other}
-			}
-			change := w.hq.propose(rollout.Request{By: "operator", Reason: fmt.Sprint("at ", w.now), Command: c})
-			if change == nil {
-				w.fail("HQ refuses %T", c)
-				return
-			}
-			w.hq.commit(change)
-			each()
-		}
-	}
+	busy := func(d time.Duration, each func()) { w.startAndCancel(other, "p1", far.delay, d, each) }
 	serving := func(v plan.Version) bool {
 		return !slices.ContainsFunc(far.nodes, func(n *node) bool { return n.serving() != v })
 	}
-	w.hq.command(start(own, far))
+	w.hq.command(endlessRollout(own, "p2"))
 	if seed%2 == 0 {
 		busy(time.Second, func() {})
 		w.hq.give(far.agents[0], upgradedLately(w.hq.state()))
@@ -138,4 +144,23 @@ func besideABusyPlant(seed uint64, log func(string, ...any)) *world {
 
 func TestANodeGetsALeaseWhileTheEpochOutrunsItsPlantsLink(t *testing.T) {
 	playSchedules(t, *epochSchedules, besideABusyPlant)
+}
+
+func TestALineStartsItsVersionWhileOtherLinesKeepChangingItsPlantsPlan(t *testing.T) {
+	w := &world{Rand: rand.New(rand.NewPCG(1, 2)), seen: map[string]int{}}
+	w.foundOn("plants: [{id: p1, lines: [{id: l1, nodes: 2}, {id: l2, nodes: 2}]}]")
+	far := w.plants[0]
+	far.delay = 150 * time.Millisecond
+	w.runFor(20 * time.Second)
+	other, own := w.hq.publish(), w.hq.publish()
+	serving := func() bool {
+		return !slices.ContainsFunc(far.nodes, func(n *node) bool { return n.ID.Line() == "p1/l1" && n.serving() != own })
+	}
+	w.hq.command(endlessRollout(own, "p1/l1"))
+	w.startAndCancel(other, "p1/l2", far.delay, time.Minute, func() {})
+	servedMeanwhile := serving()
+	if w.runFor(time.Minute); w.breach != "" || !serving() {
+		t.Fatalf("the line does not serve its version once the changes have ended: %s", w.breach)
+	}
+	knownissue.Expect(t, servedMeanwhile, "the line gets no lease in a minute")
 }
