@@ -13,7 +13,7 @@ import (
 func TestANameThatHasLostItsSlotToALaterAnnouncementStopsNoLine(t *testing.T) {
 	for parts, want := range map[health.Parts]api.LineState{"": api.LineServing, health.PartsUnjudged: api.LineStalled} {
 		listed := fleet.Node{ID: "p01/l01/n1"}
-		report := health.Node{ID: listed.ID, ServesNames: true, Default: health.Track{State: health.Current}}
+		report := health.Node{ID: listed.ID, Default: health.Track{State: health.Current}}
 		report.SetTrack(health.Track{Model: "mistaken", State: health.Refused, Cause: health.NoFreeSlot, Parts: parts})
 		report.SetTrack(health.Track{Model: "next", State: health.Current, Serving: "v1", Idle: true})
 		line := Line{ID: "p01/l01", Nodes: []Node{{Node: listed, Evidence: Evidence{Contact: Contact{Heard: true, Limit: time.Minute}, Report: report}}}}

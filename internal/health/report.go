@@ -36,8 +36,6 @@ type Agent struct {
 	OnDisk []plan.Version `json:"holds,omitempty"`
 	Fetch  Fetch          `json:"fetch,omitzero"`
 	Ledger Ledger         `json:"ledger,omitzero"`
-	// ServesNames is always set. An HQ of release 4 gives no line a model name without it.
-	ServesNames bool `json:"serves_names,omitempty"`
 	// Lacks lists the model names of which it does not hold the version that some line would change to.
 	Lacks []fleet.ModelName `json:"lacks,omitempty"`
 	// Alarms has those of the lines' own watches.
@@ -153,8 +151,6 @@ type Node struct {
 	Level int `json:"level,omitempty"`
 	// Tracks has, by name, the further model names that the node has loaded or is asked for. All others are parked.
 	Tracks []Track `json:"tracks,omitempty"`
-	// ServesNames is as the agent's.
-	ServesNames bool `json:"serves_names,omitempty"`
 }
 
 // Parts says whether parts arrive at a node, and whether they get verdicts. It is empty while none arrive.

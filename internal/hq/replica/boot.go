@@ -87,7 +87,7 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (
 	)
 	for _, peer := range r.peers() {
 		calls.Go(func() {
-			answer, err := call[report](ctx, r, peer, reportPath, reportRequest{Nonce: r.nonce, To: peer, Size: r.size(), Pause: p, Release: release}, silenceLimit)
+			answer, err := call[report](ctx, r, peer, reportPath, reportRequest{Nonce: r.nonce, To: peer, Size: r.size(), Pause: p}, silenceLimit)
 			mu.Lock()
 			defer mu.Unlock()
 			if refusal, ok := errors.AsType[*rpc.Error](err); ok {
@@ -114,7 +114,7 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (
 
 // report needs the lock.
 func (r *Replica) report() report {
-	answer := report{Number: r.self, Nonce: r.nonce, Damaged: r.damaged, Release: release, Upgraded: true}
+	answer := report{Number: r.self, Nonce: r.nonce, Damaged: r.damaged}
 	if s := r.session; s != nil {
 		answer.History, answer.Term, answer.Last = s.history, s.term, s.last()
 		answer.Running, answer.Leading = true, r.leadership.Self

@@ -38,7 +38,6 @@ type reportRequest struct {
 	// To and Size are what the caller's list of replicas says, which must agree with the callee's.
 	To, Size int
 	Pause    pause
-	Release  int
 	// CallsBack marks the call by which a replica checks who has called it.
 	CallsBack bool
 }

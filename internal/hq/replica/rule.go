@@ -21,13 +21,7 @@ type report struct {
 	Damaged bool
 	Running bool
 	Leading bool
-	// Release and Upgraded are for a peer of release 4, which would otherwise take this replica for an older one.
-	Release  int
-	Upgraded bool
 }
-
-// release is the one that this code belongs to, or the last before it that changed what the log may hold.
-const release = 4
 
 // termLeap is how far the term jumps wherever acknowledged entries may have been lost: at an override, and at a start
 // at which no majority was running. Raft takes the new term to every replica that can then be part of a majority.

@@ -49,24 +49,6 @@ func (t *Tracker) extensionsDue(s *rollout.State) []rollout.Request {
 	return nil
 }
 
-// ignoring returns the nodes that have the hold in their plan, and see no fault in serving an earlier release that it covers.
-// Those of release 4 do not read its From.
-func (t *Tracker) ignoring(s *rollout.State, h plan.HoldRecord) (nodes []fleet.NodeID) {
-	if h.From == 0 {
-		return nil
-	}
-	for line := range s.Fleet.Lines(h.Scope) {
-		for _, listed := range line.Nodes {
-			n := t.node(listed.ID).Track(s.NameOf(h.Version))
-			covered := n.Since < h.Since && h.Covers(line.ID, plan.Release{Version: n.Serving, Since: n.Since}, s)
-			if covered && n.Epoch >= h.Began && n.State == health.Current {
-				nodes = append(nodes, listed.ID)
-			}
-		}
-	}
-	return nodes
-}
-
 // holds describes the holds that cover one of some lines, the longest first.
 func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, now time.Duration) []api.Hold {
 	plants := map[fleet.Scope]bool{fleet.Everything: true}
@@ -91,10 +73,6 @@ func (t *Tracker) standingHolds(s *rollout.State, now time.Duration) (all []api.
 			row.Reason += fmt.Sprintf(" (the alarm rang for %s, which has the same files)", h.Version)
 		}
 		row.Name(t.suspects(held, h.Scope))
-		if nodes := t.ignoring(s, h); len(nodes) > 0 {
-			row.NeedsPerson = true
-			row.Reason += fmt.Sprintf("; but the hold is ignored on %s, whose verdicts are NOT marked: upgrade those nodes, or roll back", prose.Some(nodes))
-		}
 		if why := t.undecided(s, h, held, t.wall(now).Sub(counted), now); why != "" {
 			row.NeedsPerson = true
 			row.Reason += fmt.Sprintf("; %s, or run 'kestrel rollback %s' or 'kestrel rollout lift'", why, held.Version)

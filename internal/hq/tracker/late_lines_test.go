@@ -331,10 +331,6 @@ func TestAHoldOfRelease4ComesToCoverALineThatBeganOnItsVersion(t *testing.T) {
 	if s.play(t, "sim failover", "sim run 5s"); s.state.StandingOf(track).Marked() != fence.Held {
 		t.Error("the hold still spares the line")
 	}
-	// Like those of release 4, these nodes take no notice.
-	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); !r.Holds[0].NeedsPerson || !strings.Contains(r.Holds[0].Reason, "ignored on p01/new/n1,") {
-		t.Errorf("status has %+v", r.Holds)
-	}
 }
 
 func TestAnEmergencyReturnsALineToAVersionThatWasLiftedAfterItsPromotion(t *testing.T) {

@@ -126,7 +126,7 @@ func (n *extraNodes) poll(now time.Duration, agent *relay.Agent, last health.Con
 func reportOn(p *plan.Plan, i int) health.Node {
 	line := p.Lines[i]
 	report := health.Node{
-		Seq: uint64(p.Epoch), JPEG: health.JPEGReady, Build: health.Build(build.Version()), Runners: "onnx", ServesNames: true,
+		Seq: uint64(p.Epoch), JPEG: health.JPEGReady, Build: health.Build(build.Version()), Runners: "onnx",
 		Withdrawn: append([]plan.Version{}, p.Withdrawn...),
 	}
 	for place, t := range line.AllTracks() {

@@ -17,7 +17,6 @@ func (j *Journal) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+part.PathFlush, rpc.Handle(j.flush))
 	mux.Handle("POST "+part.PathKeep, rpc.Handle(j.keep))
-	mux.Handle("POST "+part.PathKeepForModels, rpc.Handle(j.keep))
 	all := http.NewServeMux()
 	all.Handle("POST "+pathStart, rpc.Only(rpc.Small(rpc.Handle(j.keepStart)), pki.Node))
 	all.Handle("/", rpc.Only(mux, pki.Site))

@@ -15,7 +15,7 @@ func (n *Node) Standing(model fleet.ModelName) health.Track { return n.statement
 // state renews the statement, and raises its Seq if the agents need to hear it.
 func (n *Node) state(orders Orders) {
 	old, obeyed := n.statement, n.obeyedByAll().Epoch()
-	report := health.Node{ID: n.id, Boot: n.boot, Seq: old.Report.Seq, ServesNames: true, Default: health.Track{Epoch: n.disk.epoch(), State: health.Current}}
+	report := health.Node{ID: n.id, Boot: n.boot, Seq: old.Report.Seq, Default: health.Track{Epoch: n.disk.epoch(), State: health.Current}}
 	if report.Cause = n.unready(n.listed()); report.Cause != "" {
 		report.State = health.Pending
 	}

@@ -17,8 +17,6 @@ const (
 	PathFlush = "/journal/v1/flush"
 	// PathKeep, on a node, takes Entries and answers once they are on its disk.
 	PathKeep = "/journal/v1/hold"
-	// PathKeepForModels is the same. Agents of release 4 use it for entries that count for only some of a line's models.
-	PathKeepForModels = "/journal/v2/hold"
 )
 
 // MaxBoots is how many boots a node's journal may span. An agent remembers where it stands in that many.

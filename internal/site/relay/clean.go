@@ -20,7 +20,7 @@ func (a *Agent) allKnown(versions []plan.Version) (known []plan.Version) {
 func (a *Agent) clean(line fleet.Line, r health.Node, counted health.Beacon) health.Node {
 	c := health.Node{
 		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted,
-		Cloned: r.Cloned, CopiedAt: r.CopiedAt, Unsaved: r.Unsaved, OnDisk: a.allKnown(r.OnDisk), ServesNames: r.ServesNames,
+		Cloned: r.Cloned, CopiedAt: r.CopiedAt, Unsaved: r.Unsaved, OnDisk: a.allKnown(r.OnDisk),
 	}
 	if r.Cloned {
 		c.ClonedKey = r.ClonedKey

@@ -84,7 +84,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	if a.link.last.WantPlan {
 		e.Plan = a.planToShow()
 	}
-	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), OnDisk: a.stock.onDisk, Fetch: a.stock.fetch, ServesNames: true}
+	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), OnDisk: a.stock.onDisk, Fetch: a.stock.fetch}
 	e.Report.Agent.Boot, e.Report.Agent.Exchange, e.Report.Agent.RoundTrip = a.boot, e.number, a.RoundTrip()
 	e.Report.Agent.Saved, e.Report.Agent.Silent = max(a.saved.Memory.Epoch(), a.copies.first), a.silences(now)
 	e.Report.Agent.Retiring, e.Report.Agent.Lacks = a.retiring(now), a.Lacks()

@@ -27,8 +27,6 @@ const (
 	// picture has touched are real.
 	SharedFile = runner.Socket + 1
 	SharedSize = 3 * MaxPixels
-	// AskForDoubt is the order's options, without which a helper of release 3 leaves out the fourth number.
-	AskForDoubt = `{"doubt":true}`
 	// helperTimeout is far above the second that the largest progressive JPEG takes.
 	helperTimeout = 5 * time.Second
 )
@@ -97,7 +95,7 @@ func (h *helper) start(ctx context.Context) error {
 		}
 	}
 	command := supervisor.Command{Program: program, Dir: "/", Files: []*os.File{h.file}}
-	h.process, err = supervisor.Start(ctx, command, runner.Load{Protocol: runner.Protocol, File: string(Turbo), Options: []byte(AskForDoubt), Numbered: true})
+	h.process, err = supervisor.Start(ctx, command, runner.Load{Protocol: runner.Protocol, File: string(Turbo), Numbered: true})
 	return err
 }
 
