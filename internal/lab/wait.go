@@ -26,11 +26,14 @@ const (
 // fatal marks the error of a check that can never pass.
 type fatal struct{ error }
 
-// Await polls check until it passes. After limit it gives up, with the last reason that check gave.
+// Await polls check until it passes. After limit it gives up, with the last reason that check gave. If another
+// reason came more often, it names that too, since the last may have stood for only a moment.
 func Await(ctx context.Context, limit time.Duration, check func(context.Context) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("gave up after %v", limit.Round(time.Second)))
 	defer cancel()
 	var last error
+	var commonest string
+	given := map[string]int{}
 	for {
 		began := time.Now()
 		err := check(ctx)
@@ -39,9 +42,15 @@ func Await(ctx context.Context, limit time.Duration, check func(context.Context)
 		}
 		if ctx.Err() == nil || last == nil {
 			last = err
+			if given[err.Error()]++; given[err.Error()] > given[commonest] {
+				commonest = err.Error()
+			}
 		}
 		// A costly check runs seldom, so that it does not slow what it waits for.
 		if !clock.Sleep(ctx, min(max(pollInterval, 3*time.Since(began)), time.Second)) {
+			if n := given[last.Error()]; n < given[commonest] {
+				last = fmt.Errorf("%w (at %d checks, and at %d the reason was: %s)", last, n, given[commonest], commonest)
+			}
 			return fmt.Errorf("%w: %w", context.Cause(ctx), last)
 		}
 	}
