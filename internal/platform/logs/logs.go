@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"os/signal"
 	"sync"
@@ -32,11 +33,14 @@ func Start(out io.Writer, asJSON bool, level slog.Level) (stop func()) {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	q := &queue{out: out}
 	options := &slog.HandlerOptions{Level: level, ReplaceAttr: readable}
-	if asJSON {
-		slog.SetDefault(slog.New(slog.NewJSONHandler(q, options)))
-	} else {
-		slog.SetDefault(slog.New(slog.NewTextHandler(q, options)))
+	logTo := func(w io.Writer) *slog.Logger {
+		if asJSON {
+			return slog.New(slog.NewJSONHandler(w, options))
+		}
+		return slog.New(slog.NewTextHandler(w, options))
 	}
+	q.notices = logTo(unbounded{q})
+	slog.SetDefault(logTo(q))
 	return q.flush
 }
 
@@ -51,6 +55,8 @@ func readable(_ []string, a slog.Attr) slog.Attr {
 // queue takes one line in each Write, and passes them on from a goroutine that lives while any is waiting.
 type queue struct {
 	out io.Writer
+	// notices takes the count of lost lines, which must not be lost itself.
+	notices *slog.Logger
 
 	mu      sync.Mutex
 	waiting []byte
@@ -60,11 +66,18 @@ type queue struct {
 	drained chan struct{}
 }
 
-func (q *queue) Write(line []byte) (int, error) {
+// unbounded adds lines to a queue even if that is full.
+type unbounded struct{ *queue }
+
+func (u unbounded) Write(line []byte) (int, error) { return u.add(line, math.MaxInt) }
+
+func (q *queue) Write(line []byte) (int, error) { return q.add(line, maxWaiting) }
+
+func (q *queue) add(line []byte, limit int) (int, error) {
 	remember(line)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) >= maxWaiting {
+	if len(q.waiting) >= limit {
 		q.lost++
 		dropped.Add(1)
 		return len(line), nil
@@ -93,7 +106,7 @@ func (q *queue) drain() {
 			dropped.Add(uint64(bytes.Count(lines, []byte("\n"))))
 		}
 		if lost > 0 {
-			slog.Error("log lines were dropped, because stderr did not take them", "lines", lost)
+			q.notices.Error("log lines were dropped, because stderr did not take them", "lines", lost)
 		}
 	}
 }

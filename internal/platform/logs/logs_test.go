@@ -52,3 +52,39 @@ func TestStopWritesTheLastLine(t *testing.T) {
 		t.Errorf("the log is %q", text)
 	}
 }
+
+// stepWriter hands on each write when it begins, and ends it when it is told to.
+type stepWriter struct {
+	began chan string
+	end   chan struct{}
+}
+
+func (w stepWriter) Write(p []byte) (int, error) {
+	w.began <- string(p)
+	<-w.end
+	return len(p), nil
+}
+
+func TestALogThatStaysFullStillOwnsToAllThatItLost(t *testing.T) {
+	const rounds, lostInEach = 3, 5
+	out := stepWriter{make(chan string, 100), make(chan struct{})}
+	stop := Start(out, true, slog.LevelInfo)
+	slog.Info("first")
+	var text string
+	for range rounds {
+		text += <-out.began
+		for before := Dropped(); Dropped() < before+lostInEach; {
+			slog.Info("loaded", "padding", strings.Repeat("x", 1000))
+		}
+		out.end <- struct{}{}
+	}
+	close(out.end)
+	// The last notice follows the write of the last round's lines.
+	for range 2 {
+		text += <-out.began
+	}
+	stop()
+	if notices := strings.Count(text, `"lines":5}`); notices != rounds {
+		t.Errorf("%d of %d losses were reported in full", notices, rounds)
+	}
+}
