@@ -20,8 +20,7 @@ An agent gets one thread's share among hundreds. Calls to it time out, each time
 
 1. **A call that times out keeps its connection** for 30 s more (`rpc/linger.go`), and so does a poll's stream. Within a plant the kernel ends a connection in 3 s if the machine is gone, so one that stands leads to a slow machine, and a new one would not help.
    With two calls of one kind overdue, further ones wait. A request that has not left by its deadline never leaves, since some carry ages. Through a proxy the kernel vouches for nothing, so a stream's limits stay as they were, and a call runs on for 3 s.
-2. **A neighbour rests 100 times as long as its last answer took,** up to 30 s. On sound machines nothing changes. A new plan or order, and a thaw, go to all. The prototype's two hails in 10 s would have slowed every plant without agents.
-   Our first version took a rested neighbour for a silent one once there was news, and searched on past it. An existing test caught that.
+2. **A neighbour rested 100 times as long as its last answer took,** up to 30 s. [We took this rule out again](#what-a-tester-found). A node has at most one hail under way to each neighbour, as before.
 3. **Agents admit lines to a small model** (`relay/admission.go`), in place of a wait of 30 ms for each earlier node. One line begins. Each that finishes makes room for two, while the agent's own timers are under 8 ms late on average.
    An agent that does not cope admits one line 2 s after the last has finished. No rollback waits for this. The limit of 8 ms is our first choice, and was not tuned.
 
@@ -52,3 +51,16 @@ With the one thread too, at a load of about 300, a rollout finished in 24 s with
 - A machine whose program hangs while its kernel lives keeps a poll's stream for 60 s, where it was 13. The other agent covers that.
 - Only the download of a model of up to 16 MiB is admitted. A larger one reaches all nodes together, and so does a wave whose version they have prefetched. Their loads can still fill shared cores.
 - Nothing helps if the parts alone need more than the cores. While the host withheld half of them, labs had up to 81% of their parts late before any rollout, with or without the rules.
+
+## What a tester found
+
+**Rule 2 made a rollback wait.** A neighbour that hears an agent calls nobody, so a node that reaches no agent learns only by asking. On real processes we gave one node two mute agents, froze its neighbours for 4 s, and rolled back 2 s later.
+It gave bad verdicts for 30.0 s, and under release 5 for 3.0 s. Without the rule it is 3.0 s again. `TestANodeWithoutAgentsAsksEachRoundHoweverSlowlyItsNeighbourAnswers`.
+
+We first tried to keep the rest, and have the neighbour promise to call when it has news. Those calls go the other way round the roster: 40 nodes made 125 connections where they may make 80, so a starved plant would have paid in handshakes.
+The rule had shown no gain by itself, and in the run of all three no node hailed at all. One run each on the busy machine, with the core 70 to 80% full beforehand:
+
+| Variant | Late in the rollout | Late in the rollback | Late 5 to 10 s after it | Unjudged |
+|---|---|---|---|---|
+| With rule 2 | 389 of 14,045 | 15 of 1,943 | 11 of 3,996 | 0 |
+| Without | 104 of 18,776 | 219 of 2,540 | 0 of 4,004 | 0 |

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/plant/poll"
 )
 
 func TestOnlyASmallCandidateWaitsForItsLineToBeAdmitted(t *testing.T) {
@@ -60,33 +58,5 @@ func TestOnlyASmallCandidateWaitsForItsLineToBeAdmitted(t *testing.T) {
 		})
 		hear(back)
 		fetches(back, "v0")
-	}
-}
-
-func TestANeighbourThatAnswersSlowlyIsHailedSeldomButHearsNewsAtOnce(t *testing.T) {
-	hailsInAMinute := func(s *script, takes time.Duration) (hails int) {
-		for round, end := s.orders.Hail.Round, s.now+time.Minute; s.now < end; s.wait(100 * time.Millisecond) {
-			if hail := s.orders.Hail; hail.Round != round && slices.Contains(hail.Addrs, "mate") {
-				hails++
-				question := s.node.PlantNode()
-				s.now += takes
-				s.node.HailAnswered(s.now, poll.PlantNode{ID: mate, Nonce: question.Nonce, Asked: question.Asked, Epoch: question.Epoch}, nil)
-			}
-			round = s.orders.Hail.Round
-		}
-		return hails
-	}
-	s := serving(t, twoSlots)
-	s.node.hearAddresses(map[fleet.NodeID]string{mate: "mate"})
-	s.wait(agentSilence)
-	if hails := hailsInAMinute(s, 2*time.Millisecond); hails < 19 {
-		t.Errorf("a sound neighbour gets %d hails in a minute", hails)
-	}
-	if hails := hailsInAMinute(s, 400*time.Millisecond); hails < 1 || hails > 3 {
-		t.Errorf("a starved neighbour gets %d hails in a minute", hails)
-	}
-	s.node.Hailed(s.now, poll.PlantNode{Orders: plan.Orders{plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}})}}, nil)
-	if s.wait(poll.Window); !slices.Contains(s.orders.Hail.Addrs, "mate") {
-		t.Error("a rollback waits for the neighbour's rest")
 	}
 }

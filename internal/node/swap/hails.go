@@ -64,11 +64,6 @@ type hails struct {
 	next time.Duration
 	// neighboursAsked is when a node that has started last asked its neighbours, or thawed.
 	neighboursAsked time.Duration
-	// told is what the node had to tell when it last looked, and newsAt when that changed.
-	told   toTell
-	newsAt time.Duration
-	// rested has the neighbours that the last round has spared.
-	rested []fleet.NodeID
 	// passed is how many of the nodes that follow its line it has passed over, in search of a neighbour that answers.
 	passed     int
 	plantNodes map[fleet.NodeID]plantNode

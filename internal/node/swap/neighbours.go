@@ -2,10 +2,8 @@ package swap
 
 import (
 	"slices"
-	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 )
 
@@ -21,29 +19,11 @@ const (
 	otherNeighbours = 2
 	// unheardAtOnce bounds the calls of a round in which a node catches up with those that came back after it.
 	unheardAtOnce = 16
-	// A neighbour rests hailRest times as long as its last answer took, up to longestHailRest. On a sound machine that is no time.
-	// But if the agents are silent for want of processor time, a whole plant's hails would keep them so.
-	hailRest, longestHailRest = 100, 30 * time.Second
 )
-
-// toTell changes whenever a node takes a plan or an order.
-type toTell struct {
-	epoch  plan.Epoch
-	orders int
-}
-
-// rests reports whether to spare a neighbour this round's call. News, and a thaw, go to all.
-func (n *Node) rests(id fleet.NodeID) bool {
-	last, answered := n.hails.plantNodes[id]
-	return answered && !n.thawing() && last.asked >= n.hails.newsAt && n.now < last.heard+min(hailRest*(last.heard-last.asked), longestHailRest)
-}
 
 // hailNeighbours begins the next round of a node that is neither booting nor a relay, if one is due.
 func (n *Node) hailNeighbours() {
 	h := &n.hails
-	if now := (toTell{n.highest(), len(n.memory.Orders)}); now != h.told {
-		h.told, h.newsAt = now, n.now
-	}
 	if !n.ready() || n.hearsAnAgent() && n.start.caughtUp {
 		h.order.Addrs, h.order.Relay = nil, ""
 		return
@@ -104,9 +84,7 @@ func (n *Node) chooseNeighbours() []string {
 	after := func(passed int) []fleet.NodeID {
 		return others[min(passed, len(others)):min(passed+otherNeighbours, len(others))]
 	}
-	answered := func(id fleet.NodeID) bool {
-		return h.plantNodes[id].heard >= h.neighboursAsked || slices.Contains(h.rested, id)
-	}
+	answered := func(id fleet.NodeID) bool { return h.plantNodes[id].heard >= h.neighboursAsked }
 	switch {
 	case n.thawing(), len(h.order.Addrs) == 0: // nobody has had the time to answer
 	case len(others) == 0 || slices.ContainsFunc(after(0), answered):
@@ -118,12 +96,6 @@ func (n *Node) chooseNeighbours() []string {
 	for _, id := range slices.Concat(after(0), after(h.passed)) {
 		if !slices.Contains(addrs, n.lineMates[id]) {
 			addrs = append(addrs, n.lineMates[id])
-		}
-	}
-	h.rested = nil
-	for id := range h.plantNodes {
-		if i := slices.Index(addrs, n.lineMates[id]); i >= 0 && n.rests(id) {
-			addrs, h.rested = slices.Delete(addrs, i, i+1), append(h.rested, id)
 		}
 	}
 	return addrs

@@ -129,3 +129,25 @@ func TestAnOrderPassesTheLinesThatAreOff(t *testing.T) {
 		t.Errorf("%d nodes made %d connections", len(h.nodes), len(h.links))
 	}
 }
+
+// A neighbour that hears an agent calls nobody, so only the next round brings its news.
+func TestANodeWithoutAgentsAsksEachRoundHoweverSlowlyItsNeighbourAnswers(t *testing.T) {
+	for _, takes := range []time.Duration{2 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second} {
+		s := serving(t, twoSlots)
+		s.node.hearAddresses(map[fleet.NodeID]string{mate: "mate"})
+		s.wait(agentSilence)
+		hails := 0
+		for round, end := s.orders.Hail.Round, s.now+time.Minute; s.now < end; s.wait(100 * time.Millisecond) {
+			if hail := s.orders.Hail; hail.Round != round && slices.Contains(hail.Addrs, "mate") {
+				hails++
+				question := s.node.PlantNode()
+				s.now += takes
+				s.node.HailAnswered(s.now, poll.PlantNode{ID: mate, Nonce: question.Nonce, Asked: question.Asked, Epoch: question.Epoch}, nil)
+			}
+			round = s.orders.Hail.Round
+		}
+		if hails < 19 {
+			t.Errorf("a neighbour that answers after %v gets %d hails in a minute", takes, hails)
+		}
+	}
+}
