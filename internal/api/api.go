@@ -145,6 +145,8 @@ type Replica struct {
 	Trouble string `json:"trouble,omitempty"`
 	// Lacks lists the models that it should hold, and has yet to copy from the others.
 	Lacks []plan.Version `json:"lacks_models,omitempty"`
+	// LacksArchive counts the parts of the archive that it has yet to copy.
+	LacksArchive int `json:"lacks_archive_parts,omitempty"`
 }
 
 // Model is a published version and where it stands.

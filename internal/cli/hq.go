@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,10 +22,7 @@ func (a *app) hqReplicasCommand() *cobra.Command {
 			return a.show(replicas, func(p *page) {
 				rows := [][]span{header("REPLICA", "STATE", "EPOCH", "BUILD", "LEVEL", "")}
 				for _, r := range replicas {
-					note := r.Trouble
-					if note == "" && len(r.Lacks) > 0 {
-						note = "has yet to copy " + prose.List(r.Lacks, shownBlockers)
-					}
+					note := cmp.Or(r.Trouble, leftToCopy(r))
 					epoch := plain.of("%d", r.Epoch)
 					if r.Epoch == 0 && r.Trouble != "" {
 						epoch = faint.of("-")
@@ -82,4 +81,18 @@ func (a *app) hqRaiseLevelCommand() *cobra.Command {
 		return a.showChange(hq.RaiseLevel(ctx, options()))
 	})
 	return cmd
+}
+
+func leftToCopy(r api.Replica) string {
+	var left []string
+	if len(r.Lacks) > 0 {
+		left = append(left, prose.List(r.Lacks, shownBlockers))
+	}
+	if r.LacksArchive > 0 {
+		left = append(left, prose.Count(r.LacksArchive, "part")+" of the archive")
+	}
+	if len(left) == 0 {
+		return ""
+	}
+	return "has yet to copy " + strings.Join(left, ", and ")
 }

@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/hq/archive"
 	"kestrel/internal/hq/past"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -122,6 +123,22 @@ func (s *server) stateWith(ctx context.Context, state *rollout.State, from recal
 	return recall.View(state), err
 }
 
+// lookAhead is lookNow for a view of what a command would do. Its state has what the command would have recalled.
+func lookAhead[View any](ctx context.Context, s *server, c rollout.Command, view func(*tracker.Tracker, *rollout.State, time.Duration) (View, error)) (none View, _ error) {
+	recall, err := s.archive().For(ctx, s.machine.state(), rollout.Request{Command: c})
+	if err != nil {
+		return none, err
+	}
+	return lookNow(ctx, s, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (View, error) {
+		return view(t, recall.View(state), now)
+	})
+}
+
+// lackingSegments counts those that this replica has yet to copy, and that the state no longer repeats.
+func (s *server) lackingSegments(state *rollout.State) int {
+	return len(slices.DeleteFunc(past.Files(state.Past.Out()), func(file plan.Model) bool { return s.shelf.store.Has(file.Digest) }))
+}
+
 func (s *server) commitOwn(ctx context.Context, c rollout.Command) error {
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
@@ -130,8 +147,8 @@ func (s *server) commitOwn(ctx context.Context, c rollout.Command) error {
 }
 
 // recallFirst commits the recall of what a request names from the archive, and reports whether the state has moved on.
-func (s *server) recallFirst(ctx context.Context, now *committed, p proposal) (moved bool, _ error) {
-	if p.opens != nil {
+func (s *server) recallFirst(ctx context.Context, now *committed, p *proposal) (moved bool, _ error) {
+	if p.opens != nil || s.closed(now) {
 		return false, nil // the segments may come back only after HQ has opened
 	}
 	recall, err := s.archive().For(ctx, now.State, p.Request)
@@ -142,8 +159,18 @@ func (s *server) recallFirst(ctx context.Context, now *committed, p proposal) (m
 	if err != nil || e == nil {
 		return false, err
 	}
-	if err := s.propose(ctx, e); !errors.Is(err, rollout.ErrStale) {
-		return true, err
+	if err := s.propose(ctx, e); errors.Is(err, rollout.ErrStale) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	// The recall is the request's own doing, and so no change that its caller has missed.
+	before, after := now.Point(), s.machine.state().Point()
+	if p.Expect != nil && *p.Expect == before.Epoch {
+		p.Expect = &after.Epoch
+	}
+	if p.ExpectMark == before.Mark {
+		p.ExpectMark = after.Mark
 	}
 	return true, nil
 }

@@ -72,17 +72,17 @@ func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, 
 		if p.basis != nil && p.basis != now {
 			return api.Result{}, rollout.ErrStale
 		}
+		if moved, err := s.recallFirst(ctx, now, &p); err != nil {
+			return api.Result{}, err
+		} else if moved {
+			continue
+		}
 		p := p
 		if s.closed(now) && p.opens == nil {
 			if p.opens = s.founding(now); p.opens == nil {
 				return api.Result{}, errClosed
 			}
 			p.Founds = newRun()
-		}
-		if moved, err := s.recallFirst(ctx, now, p); err != nil {
-			return api.Result{}, err
-		} else if moved {
-			continue
 		}
 		if asked, err := s.askFirst(ctx, now, p); err != nil {
 			return api.Result{}, err

@@ -56,7 +56,9 @@ func (r rest) modelCalls() {
 				return api.Result{}, ctx.Err()
 			}
 			// A retry is known by its command's hash, which takes in the needs. The replicas may no longer be able to read them.
-			if state := r.machine.state(); state.MadeBy(p.ID) != nil {
+			state := r.machine.state()
+			recall, _ := r.archive().For(ctx, state, rollout.Request{ID: p.ID}) // the commit reports a failure
+			if state = recall.View(state); state.MadeBy(p.ID) != nil {
 				needs = state.Models[in.Version].Needs
 			}
 			p.Command, p.veto = rollout.PublishChecked{Publish: p.Command.(rollout.Publish), Needs: needs}, err

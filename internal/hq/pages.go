@@ -119,7 +119,8 @@ func (r rest) pageCalls() {
 			Version plan.Version `path:"version"`
 			To      plan.Version `query:"to" doc:"The version to return to. The details then say what each line would serve."`
 		}) (api.RollbackPreview, error) {
-			return lookNow(ctx, r.server, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackPreview, error) {
+			command := rollout.Rollback{Version: in.Version, To: in.To}
+			return lookAhead(ctx, r.server, command, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackPreview, error) {
 				return t.PreviewRollback(state, in.Version, in.To, now)
 			})
 		})

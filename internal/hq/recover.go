@@ -76,6 +76,9 @@ func (s *server) backup(ctx context.Context, in *api.BackupQuery) (*huma.StreamR
 	if err := checkWorthSaving(in, state); err != nil {
 		return nil, err
 	}
+	if n := s.lackingSegments(state); n > 0 {
+		return nil, fmt.Errorf("this replica has yet to copy %s of the archive from the others or the plants: try again in a minute, or restore a backup", prose.Count(n, "part"))
+	}
 	if lacking := state.Lacking(s.shelf.store.Has); len(lacking) > 0 {
 		return nil, fmt.Errorf("this replica has yet to copy %s from the others; if none has them, publish or delete them", prose.Some(lacking))
 	}

@@ -2,6 +2,8 @@ package hq
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/internal/api"
@@ -19,9 +21,13 @@ func (r rest) rollbackSetCalls() {
 			if err != nil {
 				return api.RollbackPreview{}, err
 			}
-			return lookNow(ctx, r.server, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackPreview, error) {
+			old, unread := r.archive().PublishedWith(ctx, r.machine.state(), command.Meta)
+			all := rollout.Rollback{Versions: slices.Concat(command.Versions, old), Meta: command.Meta}
+			preview, err := lookAhead(ctx, r.server, all, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackPreview, error) {
 				return t.PreviewRollbackSet(state, command, now)
 			})
+			preview.Details = append(preview.Details, archiveLeftOut(unread)...)
+			return preview, err
 		})
 	register(r, r.operation("rollback-set-progress", "GET /v1/rollbacks", viewing, "Show how far several rollbacks have come"), r.setProgress)
 }
@@ -47,6 +53,7 @@ func (s *server) rollBackSet(ctx context.Context, in *struct{ Body api.RollbackS
 	if out.Result, err = s.rollBack(ctx, p); err != nil {
 		return out, err
 	}
+	out.Details = append(out.Details, archiveLeftOut(s.rollBackArchived(ctx, p, command.Meta, &out.Result))...)
 	// The metadata may by now select a version that was published after the rollback.
 	state := s.machine.state()
 	for _, v := range command.Members(state) {
@@ -55,6 +62,35 @@ func (s *server) rollBackSet(ctx context.Context, in *struct{ Body api.RollbackS
 		}
 	}
 	return out, nil
+}
+
+// archivedAtOnce is how many versions one change takes out of the archive, since other rollbacks wait for it.
+const archivedAtOnce = 100
+
+// rollBackArchived withdraws the archive's versions with the metadata, and adds that to the result. No line can serve them, so
+// they follow the rest of their set, which then waits for no disk.
+func (s *server) rollBackArchived(ctx context.Context, p proposal, meta map[string]string, result *api.Result) error {
+	old, err := s.archive().PublishedWith(ctx, s.machine.state(), meta)
+	if err != nil {
+		return err
+	}
+	p.ID, p.Expect, p.ExpectMark = "", nil, 0
+	for some := range slices.Chunk(old, archivedAtOnce) {
+		p.Command = rollout.Rollback{Versions: some}
+		done, err := s.commit(ctx, p)
+		if err != nil {
+			return err
+		}
+		result.Epoch, result.Changed, result.Details = done.Epoch, true, append(result.Details, "from the archive, also "+done.Summary)
+	}
+	return nil
+}
+
+func archiveLeftOut(why error) []string {
+	if why == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("old versions in the archive may be left out, so repeat this rollback later (%v)", why)}
 }
 
 func (s *server) setProgress(ctx context.Context, in *struct {

@@ -138,7 +138,7 @@ func (s *server) previewRollout(ctx context.Context, in *struct{ Body api.StartR
 	if err != nil {
 		return api.Preview{}, err
 	}
-	return lookNow(ctx, s, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.Preview, error) {
+	return lookAhead(ctx, s, rollout.Start{Spec: spec}, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.Preview, error) {
 		spec.Running = t.Running(state, spec.Version, now)
 		preview, err := t.Preview(state, spec, now)
 		unmet := t.Unmet(state, spec)

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/past"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
@@ -13,7 +14,7 @@ import (
 	"kestrel/internal/platform/clock"
 )
 
-// storeHandler serves models and snapshots. The snapshots get what the models leave.
+// storeHandler serves models, snapshots and segments of the archive. The last two get what the models leave.
 func (s *server) storeHandler() http.Handler {
 	out := &uplink{state: s.machine.state}
 	return s.sealer.given.Handler(out.paceSnapshots, s.sealer.shown.Handler(out.paceSnapshots, s.shelf.store.Handler(out.paceModels)))
@@ -32,6 +33,9 @@ func (u *uplink) paceModels(r *http.Request, model plan.Digest) []modelstore.Lim
 	plant := s.Fleet.Plant(pki.Peer(r.TLS).Plant())
 	if plant == nil {
 		return nil // another replica
+	}
+	if slices.ContainsFunc(s.Past.Segments, func(g past.Segment) bool { return g.File.Digest == model }) {
+		return u.paceSnapshots(r, model)
 	}
 	rank := modelstore.RankOf(r)
 	switch {

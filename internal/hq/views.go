@@ -126,6 +126,7 @@ func (s *server) ownView() api.Replica {
 		Number: own.Number, Leader: own.Leader, Booting: own.Booting, Epoch: state.Epoch, Build: build.Version(),
 		Level: build.Level, FleetLevel: state.Level,
 		Silent: own.Silent, Closed: closed != "", Trouble: cmp.Or(own.Trouble, closed), Lacks: state.Lacking(s.shelf.store.Has),
+		LacksArchive: s.lackingSegments(state),
 	}
 }
 

@@ -23,6 +23,14 @@ func (a Archive) For(ctx context.Context, s *rollout.State, req rollout.Request)
 	}
 	r := &reading{Archive: a, state: s, read: map[int]*rollout.Segment{}}
 	wanted := past.MentionsIn(req.Command)
+	// A rollback by metadata takes the archive's versions afterwards, but would be refused if it selected none at first.
+	if c, isRollback := req.Command.(rollout.Rollback); isRollback && len(c.Meta) > 0 && len(rollout.Rollback{Meta: c.Meta}.Members(s)) == 0 {
+		old, err := a.PublishedWith(ctx, s, c.Meta)
+		if err != nil {
+			return rollout.Recall{}, err
+		}
+		maps.Copy(wanted.Versions, plan.SetOf(old[:min(1, len(old))]...))
+	}
 	var repeated []*api.Entry
 	if req.ID != "" && s.MadeBy(req.ID) == nil {
 		err := r.each(ctx, []string{req.ID}, func(g *rollout.Segment) {
@@ -63,6 +71,26 @@ func (a Archive) Evidence(ctx context.Context, s *rollout.State, v plan.Version)
 		return rollout.Recall{}, err
 	}
 	return r.withEntries(ctx, versions, v)
+}
+
+// PublishedWith returns the versions outside the state that have all of the metadata, sorted.
+func (a Archive) PublishedWith(ctx context.Context, s *rollout.State, metadata map[string]string) ([]plan.Version, error) {
+	pairs, found := rollout.MetadataPairs(metadata), map[plan.Version]bool{}
+	for _, g := range s.Past.Out() {
+		if len(pairs) == 0 || slices.ContainsFunc(pairs, func(pair string) bool { return !g.MayKnow(pair) }) {
+			continue
+		}
+		contents, err := a.Read(ctx, &g)
+		if err != nil {
+			return nil, err
+		}
+		for _, old := range contents.Versions {
+			if _, known := s.Models[old.Model.Version]; !known && rollout.HasMetadata(&old.Model, metadata) {
+				found[old.Model.Version] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(found)), nil
 }
 
 // reading reads each segment at most once.

@@ -25,7 +25,7 @@ func Replica(o metrics.Out, r api.Replica, majority bool) {
 	o.Gauge("kestrel_hq_has_majority", "1 if a majority of replicas answered this one during the scrape.", metrics.Flag(majority))
 	o.Gauge("kestrel_hq_replicas_silent", "Replicas that do not answer this one.", float64(len(r.Silent)))
 	o.Gauge("kestrel_hq_epoch", "The newest epoch that this replica has applied.", float64(r.Epoch))
-	o.Gauge("kestrel_hq_models_missing", "Models that this replica has yet to copy from the others.", float64(len(r.Lacks)))
+	o.Gauge("kestrel_hq_models_missing", "Models and parts of the archive that this replica has yet to copy from the others.", float64(len(r.Lacks)+r.LacksArchive))
 }
 
 // Webhooks adds the leader's view of the webhooks.

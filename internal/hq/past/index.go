@@ -29,7 +29,7 @@ type Segment struct {
 	LastEpoch plan.Epoch `json:"last_epoch"`
 	// Places has the Place of each entry, packed.
 	Places []byte `json:"places"`
-	// Names has a sorted hash of four bytes for each version, digest and request id that it knows.
+	// Names has a sorted hash of four bytes for each version, digest, request id and pair of metadata that it knows.
 	Names []byte `json:"names"`
 }
 

@@ -59,7 +59,7 @@ func (g *Segment) Describe(s *State) past.Segment {
 		}
 	}
 	for _, a := range g.Versions {
-		names = append(names, string(a.Model.Version), a.Model.Digest.String())
+		names = append(append(names, string(a.Model.Version), a.Model.Digest.String()), MetadataPairs(a.Model.Metadata)...)
 	}
 	return past.Describe(g.Entries[len(g.Entries)-1].Seq, places, names)
 }

@@ -3,9 +3,11 @@ package rollout
 import (
 	"maps"
 	"slices"
+
+	"kestrel/internal/api"
 )
 
-// Every version's metadata stays in the state for ever.
+// Every version's metadata is kept for ever.
 const (
 	maxMetadataKeys  = 64
 	maxMetadataKey   = 128
@@ -27,4 +29,22 @@ func checkMetadata(metadata map[string]string) error {
 		return BadInput("the metadata has %d bytes, and may have %d: link to what is longer", size, maxMetadataBytes)
 	}
 	return nil
+}
+
+// MetadataPairs returns each as KEY=VALUE.
+func MetadataPairs(metadata map[string]string) (pairs []string) {
+	for key, value := range metadata {
+		pairs = append(pairs, key+"="+value)
+	}
+	return pairs
+}
+
+// HasMetadata reports whether the version was published with all of the metadata, and that is not empty.
+func HasMetadata(m *api.ModelRecord, metadata map[string]string) bool {
+	for key, want := range metadata {
+		if value, has := m.Metadata[key]; !has || value != want {
+			return false
+		}
+	}
+	return len(metadata) > 0
 }

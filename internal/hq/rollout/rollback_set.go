@@ -31,14 +31,10 @@ func publishedWith(s *State, meta map[string]string) (versions []plan.Version) {
 	if len(meta) == 0 {
 		return nil
 	}
-next:
 	for v, m := range s.Models {
-		for key, want := range meta {
-			if value, has := m.Metadata[key]; !has || value != want {
-				continue next
-			}
+		if HasMetadata(&m, meta) {
+			versions = append(versions, v)
 		}
-		versions = append(versions, v)
 	}
 	return versions
 }

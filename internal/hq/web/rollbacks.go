@@ -112,7 +112,8 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 		return hq.RollbackProgress(ctx, name)
 	})
 	if err == nil {
-		data.Entry, err = share(p, v, "rollback's entry "+string(name), usual, func(ctx context.Context, hq *hqclient.Client) (*api.Entry, error) {
+		// The progress must show even while HQ cannot read its archive.
+		data.Entry, _ = share(p, v, "rollback's entry "+string(name), usual, func(ctx context.Context, hq *hqclient.Client) (*api.Entry, error) {
 			entries, err := hq.History(ctx, api.HistoryQuery{Version: name, Brief: true})
 			for _, e := range slices.Backward(entries) {
 				if e.Action == api.ActionRollback {
