@@ -80,7 +80,8 @@ func (u *usage) place(ref string) int {
 }
 
 // find returns the index at which the node has the announcement already, or -1. Each agent hears each of the broker's messages
-// once. So a new copy belongs to the first such message that has none from its agent, and is otherwise a new message.
+// at most once, and in order. So a new copy belongs to the first such message after the last that its agent has heard, and is
+// otherwise a new message.
 func (u *usage) find(heard poll.Announcement, at time.Duration) int {
 	if len(heard.Copies) == 0 {
 		return u.place(heard.Key)
@@ -91,10 +92,16 @@ func (u *usage) find(heard poll.Announcement, at time.Duration) int {
 			return i
 		}
 	}
-	return slices.IndexFunc(u.announcements, func(a announcement) bool {
-		hasCopy := slices.ContainsFunc(agents, func(agent string) bool { return a.copies[agent] != "" })
-		return a.key == heard.Key && len(a.copies) > 0 && !hasCopy && (at-a.at).Abs() <= poll.MaxBrokerLag
-	})
+	first := -1
+	for i, a := range slices.Backward(u.announcements) {
+		if slices.ContainsFunc(agents, func(agent string) bool { return a.copies[agent] != "" }) {
+			break
+		}
+		if a.key == heard.Key && len(a.copies) > 0 && (at-a.at).Abs() <= poll.MaxBrokerLag {
+			first = i
+		}
+	}
+	return first
 }
 
 // addCopies keeps the copies that it has, since a line mate may have paired them otherwise.

@@ -28,6 +28,8 @@ func TestBothAgentsCopiesOfAMessageWithoutAnIDCountOnce(t *testing.T) {
 		"a line mate has its copy first":      {[]call{{0, "1", a, "1"}, {s, "1", b, "2"}, {3 * s, "mate", a, "1"}, {s, "2", a, "1"}}, b},
 		"the sender returns to the first":     {[]call{{0, "1", a, "1"}, {s, "1", b, "2"}, {s, "1", a, "3"}, {s, "2", a, "1"}, {0, "2", b, "2"}}, a},
 		"only the other agent hears that":     {[]call{{0, "1", a, "1"}, {0, "2", a, "1"}, {s, "1", b, "2"}, {s, "2", a, "2"}}, a},
+		"an agent has missed the first":       {[]call{{0, "1", a, "1"}, {s, "1", b, "2"}, {0, "2", b, "1"}, {s, "2", a, "2"}}, a},
+		"an agent took two for a repeat":      {[]call{{0, "1", a, "1"}, {s, "1", a, "2"}, {0, "2", a, "1"}, {s, "2", b, "2"}, {s, "2", a, "3"}}, a},
 		"the agents are down in turn":         {[]call{{0, "1", a, "1"}, {s, "1", b, "2"}, {time.Minute, "2", a, "1"}}, a},
 	} {
 		line := servingNames(t, 3, 2)
