@@ -80,6 +80,8 @@ func TestARestoreOnAFollowerBorrowsAStoredCopy(t *testing.T) {
 	putBack()
 	c.awaitClosed("waits for p01")
 	must(c.admin.ForceStart(t.Context(), "the plant is cut off"))
+	// HQ refuses to restore from a plant that has not called, unless its leader is new.
+	a.await("HQ to hear of the copy", func() bool { a.report(nil); return a.last.WantCopy })
 	_, follower, _ := c.leader()
 	restored := make(chan error, 1)
 	go func() {
