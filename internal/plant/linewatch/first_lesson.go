@@ -110,9 +110,18 @@ func histogramOf(frames []EarlyFrame, f Feature) (h Histogram) {
 	return h
 }
 
-// paceOf is in frames a second.
+// paceOf is in frames a second while the line runs. A stop would make a camera that has joined look like one that has faded.
 func paceOf(frames []EarlyFrame) float64 {
-	return float64(len(frames)-1) / max(time.Millisecond, frames[len(frames)-1].At-frames[0].At).Seconds()
+	const stopGaps = 10 // a stop outlasts so many mean gaps
+	stop := stopGaps * (frames[len(frames)-1].At - frames[0].At) / time.Duration(len(frames)-1)
+	var gaps float64
+	var running time.Duration
+	for i, frame := range frames[1:] {
+		if gap := frame.At - frames[i].At; gap <= stop {
+			gaps, running = gaps+1, running+gap
+		}
+	}
+	return gaps / max(time.Millisecond, running).Seconds()
 }
 
 // keepNear forgets the bins that the other band would call too low.

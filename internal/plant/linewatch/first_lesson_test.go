@@ -74,3 +74,23 @@ func TestProductsThatComeMixedFromTheFirstPartAreUsual(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopOfANewLineMakesNoFadeOfADarkerCameraThatJoins(t *testing.T) {
+	for _, pace := range []time.Duration{25 * time.Millisecond, 200 * time.Millisecond} {
+		for _, stop := range []time.Duration{3 * time.Second, 20 * time.Second, 10 * time.Minute} {
+			t.Run(fmt.Sprint("a stop of ", stop, ", one in ", pace), func(t *testing.T) {
+				b := newBench(t)
+				b.pace = pace
+				upstream, downstream := b.camera(plates), b.camera(plates, dim)
+				both := func() Look { return [...]func() Look{upstream, downstream}[b.parts%2]() }
+				b.sound(100*b.pace, upstream)
+				b.pace /= 2
+				b.sound(200*b.pace, both)
+				b.pace = stop
+				b.judge(both())
+				b.pace = pace / 2
+				b.sound(5*time.Minute, both)
+			})
+		}
+	}
+}
