@@ -16,6 +16,8 @@ type firewall struct {
 	addr string
 	// A connection is relayed only while generation is what it was at the start.
 	generation, connections atomic.Int32
+	// rate is in bytes a second each way, or zero for no limit.
+	rate atomic.Int64
 }
 
 func newFirewall(t *testing.T, server string, delay time.Duration) *firewall {
@@ -54,6 +56,9 @@ func (f *firewall) relay(to io.WriteCloser, from io.Reader, delay time.Duration)
 		defer to.Close()
 		for p := range packets {
 			time.Sleep(time.Until(p.due))
+			if rate := f.rate.Load(); rate > 0 {
+				time.Sleep(time.Duration(len(p.data)) * time.Second / time.Duration(rate))
+			}
 			if f.generation.Load() == born {
 				_, _ = to.Write(p.data)
 			}

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -38,7 +37,7 @@ const (
 	// An answer is any number of pieces, and then the rest, which ends with the status in two bytes.
 	answerPiece frameKind = 'p'
 	answerRest  frameKind = 'a'
-	// The replica repeats each ping.
+	// The replica repeats each ping. It also sends one for each piece of a large call, since the agent's own wait behind that.
 	ping frameKind = '.'
 )
 
@@ -57,7 +56,8 @@ func (f trunkFrame) encode() []byte {
 
 var errFrameTooLarge = errors.New("a message on the link is too large")
 
-func readTrunkFrame(r *bufio.Reader) (f trunkFrame, _ error) {
+// readTrunkFrame calls unfinished after each piece of a large frame but the last.
+func readTrunkFrame(r *bufio.Reader, unfinished func()) (f trunkFrame, _ error) {
 	header, err := r.Peek(trunkHeader)
 	if err != nil {
 		return f, err
@@ -65,17 +65,19 @@ func readTrunkFrame(r *bufio.Reader) (f trunkFrame, _ error) {
 	f.kind, f.call = frameKind(header[0]), binary.BigEndian.Uint32(header[1:])
 	size := int64(binary.BigEndian.Uint32(header[5:]))
 	_, _ = r.Discard(trunkHeader) // Peek has buffered them
-	switch {
-	case size > maxMessage:
+	if size > maxMessage {
 		return f, errFrameTooLarge
-	case size <= maxPiece:
-		f.data = make([]byte, size)
-		_, err = io.ReadFull(r, f.data)
-		return f, err
 	}
 	// Memory is spent only on bytes that have come.
-	var data bytes.Buffer
-	_, err = io.CopyN(&data, r, size)
-	f.data = data.Bytes()
-	return f, err
+	for {
+		have, piece := len(f.data), int(min(size, maxPiece))
+		f.data = append(f.data, make([]byte, piece)...)
+		if _, err := io.ReadFull(r, f.data[have:]); err != nil {
+			return f, err
+		}
+		if size -= int64(piece); size == 0 {
+			return f, nil
+		}
+		unfinished()
+	}
 }

@@ -230,7 +230,7 @@ func (t *trunk) write(conn io.Writer) error {
 
 func (t *trunk) read(r *bufio.Reader) error {
 	for {
-		f, err := readTrunkFrame(r)
+		f, err := readTrunkFrame(r, func() {})
 		if err == nil {
 			err = t.take(f)
 		}

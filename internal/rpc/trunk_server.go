@@ -48,7 +48,7 @@ func ServeTrunks(handler http.Handler) http.Handler {
 				renewed = now
 				_ = conn.SetReadDeadline(time.Now().Add(trunkSilence)) // a closed one fails the read too
 			}
-			if f, err := readTrunkFrame(buffered.Reader); err != nil || !t.take(ctx, f) {
+			if f, err := readTrunkFrame(buffered.Reader, t.ping); err != nil || !t.take(ctx, f) {
 				return
 			}
 		}
@@ -72,10 +72,12 @@ func (t *servedTrunk) write(data []byte) {
 	_, _ = t.conn.Write(data) // the read fails too
 }
 
+func (t *servedTrunk) ping() { t.write(trunkFrame{kind: ping}.encode()) }
+
 // take reports whether the frame keeps to the protocol.
 func (t *servedTrunk) take(ctx context.Context, f trunkFrame) bool {
 	if f.kind == ping {
-		t.write(trunkFrame{kind: ping}.encode())
+		t.ping()
 		return true
 	}
 	t.mu.Lock()

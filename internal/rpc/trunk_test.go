@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"net"
 	"net/http"
@@ -145,6 +147,25 @@ func TestATrunkKeepsItsConnectionOnASlowLink(t *testing.T) {
 	}
 }
 
+// The agent's pings wait behind the call, so only the replica can show that the link works.
+func TestALargeCallCrossesANarrowLink(t *testing.T) {
+	t.Parallel()
+	for name, wrap := range map[string]func(http.Handler) http.Handler{"trunk": ServeTrunks, "http2": func(h http.Handler) http.Handler { return h }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const rate = 128 << 10
+			r, addr := newTrunkRig(t, pki.AgentName("p01", 1), wrap)
+			r.firewall = newFirewall(t, addr, 0)
+			r.rate.Store(rate)
+			noise := make([]byte, 6*rate)
+			_, _ = rand.Read(noise) // it never fails
+			if _, err := r.ask(t.Context(), trunkOrder{Text: hex.EncodeToString(noise)}); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
 func TestCallsGoOneByOneWhereNoTrunkIsTaken(t *testing.T) {
 	for name, c := range map[string]struct {
 		caller pki.Name
@@ -168,7 +189,7 @@ func TestCallsGoOneByOneWhereNoTrunkIsTaken(t *testing.T) {
 func TestAFrameThatIsCutShortOrTooLargeIsAnError(t *testing.T) {
 	whole := trunkFrame{plainCall, 7, make([]byte, 3*maxPiece)}.encode()
 	for _, data := range [][]byte{whole[:4], whole[:len(whole)-1], []byte("c\x00\x00\x00\x01\xff\xff\xff\xff")} {
-		if _, err := readTrunkFrame(bufio.NewReader(bytes.NewReader(data))); err == nil {
+		if _, err := readTrunkFrame(bufio.NewReader(bytes.NewReader(data)), func() {}); err == nil {
 			t.Errorf("%d bytes were taken for a frame", len(data))
 		}
 	}
