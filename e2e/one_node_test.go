@@ -41,3 +41,36 @@ func TestALossOnOneNodeHoldsItsLineNamesItAndWithdrawsNothing(t *testing.T) {
 	r.awaitStatus(named)
 	r.awaitRollout("v2", api.Running, 1)
 }
+
+// The fleet is so small that the node's loss is far over the limit of HQ's own test.
+func TestALossOnOneNodeWithdrawsNothingAfterThePromotionOrOnceItsHoldIsLifted(t *testing.T) {
+	if inVirtualTime(t, TestALossOnOneNodeWithdrawsNothingAfterThePromotionOrOnceItsHoldIsLifted) {
+		return
+	}
+	const node fleet.NodeID = "p01/l01/n2"
+	r := up(t, setup{
+		fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 3}, {id: l02, nodes: 2}]}\n  - {id: p02, lines: [{id: l01, nodes: 2}]}\n",
+		first: &runtime.Sim{Recall: 1}, traffic: func(o *traffic.Options) { o.DefectRate = 0.2 },
+	})
+	r.publish("v2", except(runtime.Sim{Recall: 1}, runtime.Override{Scope: fleet.Scope(node), Recall: new(0.2)}))
+	r.kill(string(node))
+	r.start("v2", "waves: [{on: ['*'], require: [p01/l02, p02/l01]}]\n"+neverPassingGate)
+	r.advance("v2")
+	r.awaitRollout("v2", api.Done, 1)
+	r.boot(string(node))
+	r.awaitAnyHold()
+	servesElsewhere := func() {
+		t.Helper()
+		r.awaitParts("p01/l01", 1200)
+		if s := r.view(); s.Rollouts[0].State != api.Done {
+			t.Fatalf("the rollout is %s", s.Rollouts[0].State)
+		}
+		r.awaitServing("p02/l01", "v2")
+	}
+	servesElsewhere()
+
+	r.kill(string(node))
+	r.run("rollout", "lift", "v2", "p01/l01", "--reason", "the node is out of service")
+	servesElsewhere()
+	r.awaitServing("p01/l01/n1", "v2")
+}

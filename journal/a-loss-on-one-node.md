@@ -13,7 +13,7 @@ A node's odds are the line's times the line's machines, and a variant's the plan
 | What may withdraw | A proof whose sum still has odds of 20 without any one node | Leaving out only a named node: a proof could come before the name |
 | What lifts the hold | The line's labels, and the named machine's own | The line's alone: a node that loses 30% leaves a line of six under its 6% |
 
-HQ has no counts by node. If a rollout's counts would withdraw the version, it decides again without the lines that have a named node. If that withdraws nothing, the wave waits.
+HQ has no counts by node. If a rollout's counts would withdraw the version, it decides again without each named node's line in turn. If one of those withdraws nothing, the wave waits. After the promotion it has only plants' counts, and leaves out the node's plant.
 
 **What went wrong on the way.**
 
@@ -22,5 +22,17 @@ HQ has no counts by node. If a rollout's counts would withdraw the version, it d
 - The first version read every machine's counts twice, and took over half of each look.
 
 **What it costs.** A line whose parts all go to one node no longer withdraws a version by itself, unless its plant has no other node: it stays held. That includes a line of two in shadow, which the demo showed by waiting for ever. Its weak line now has four nodes.
-Two faulty nodes in one plant still withdraw it.
-After the promotion HQ's test has the node's counts too, so in a fleet of a few nodes one can still hold or withdraw the version everywhere. A part whose views went to several nodes counts for the first on which the baseline rejected it.
+Two faulty nodes still withdraw it. A part whose views went to several nodes counts for the first on which the baseline rejected it.
+
+## What a tester found
+
+A model tested this in labs of real processes. Three things broke, all at HQ, and each now has a test that failed first.
+
+| What happened | Cause | Mend |
+|---|---|---|
+| Following the manual withdrew the version. The faulty node was switched off and the hold lifted, and the rollback came in that second | The lift ended the node's name, while HQ's sums kept its lost defects | A line that is not held reports its suspects as if nothing had been lifted. A held line reports only the newer ones, so status does not blame a repaired node |
+| A version that was bad on a two-node line in each of two plants was never withdrawn, and status said "only on the node" of the first | HQ left out all named nodes at once, however many there were | It leaves out one at a time, as a plant does |
+| After the promotion, one node of six withdrew the version in both plants | The fleet's test had no suspects. Its limit is 0.5%, so one blind node in 200 would have done | It judges again without that node's plant, which tests itself |
+
+**What held.** A bad version was withdrawn in fleets of one, two and three lines of two nodes, as in release 5. Two blind nodes of a line withdrew it. One node at recall 0.1, 0.5 or 0.6 was named, and withdrew nothing.
+Agents went from release 5 to this one, back and forward again on the same index, with no damage, and the counts went on rising.

@@ -54,7 +54,7 @@ type hearing struct {
 	cleared []fleet.LineID
 	// next lists the plants that the next wave is to take.
 	next []fleet.PlantID
-	// spared says that every proof rests on single nodes, and so only keeps the wave waiting.
+	// spared says that every proof rests on one node, and so only keeps the wave waiting.
 	spared bool
 	// relaxed says that defects are scarce, and that the file then asks for less.
 	relaxed bool
@@ -67,15 +67,16 @@ func (p *Pool) Decide(in Input) Decision {
 	if in.Wave < 1 || in.Wave > len(in.Waves) {
 		return Decision{Reason: fmt.Sprintf("the rollout has no wave %d", in.Wave)}
 	}
-	in.Suspects = slices.DeleteFunc(slices.Clone(in.Suspects), func(s plan.Suspect) bool {
-		return s.Node == "" || !slices.ContainsFunc(in.Lines, func(l Line) bool { return l.ID == s.Line })
-	})
 	d := newHearing(in, p.pooled(in)).decide()
-	if d.Outcome != RollBack || len(in.Suspects) == 0 || !p.restsOnNodes(in) {
+	if d.Outcome != RollBack {
+		return d
+	}
+	node, alone := p.restsOnNode(in)
+	if !alone {
 		return d
 	}
 	h := newHearing(in, p.pooled(in))
-	h.spared, h.waits = true, []string{d.Reason + oneNodeWords(in.Suspects[0])}
+	h.spared, h.waits = true, []string{d.Reason + oneNodeWords(node)}
 	return h.decide()
 }
 

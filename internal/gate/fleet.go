@@ -16,11 +16,34 @@ type Fleet struct {
 	Plants [][]health.Tally
 	// Holds lists those of the whole fleet that stand, and Lifted the last that was lifted of each class.
 	Holds, Lifted []plan.HoldRecord
+	// Suspects lists the nodes and variants that alone show a loss, as their plants have reported.
+	Suspects plan.Suspects
 }
 
 // Judge looks for a loss that is too small for any plant to see alone. It keeps nothing between two looks, so a new
 // leader goes on where the last one stopped, and a plant's recount or backlog only replaces its own tallies.
 func (f *Fleet) Judge() Verdict {
+	v := f.judgeWithLags()
+	// A plant's tallies do not tell its nodes apart. It tests itself without the node, and has held that one's line.
+	for _, s := range f.Suspects {
+		plant := fleet.Scope(s.Line.Plant())
+		if v.Withdraw == nil && len(v.Holds) == 0 || !f.Suspects.OnlyNodeIn(s, plant) {
+			continue
+		}
+		others := *f
+		others.Plants = slices.DeleteFunc(slices.Clone(f.Plants), func(all []health.Tally) bool { return len(all) > 0 && all[0].Scope == plant })
+		rest := others.judgeWithLags()
+		if rest.Withdraw == nil {
+			v.Withdraw = nil
+		}
+		if len(rest.Holds) == 0 {
+			v.Holds = nil
+		}
+	}
+	return v
+}
+
+func (f *Fleet) judgeWithLags() Verdict {
 	var lag least
 	for _, tallies := range f.Plants {
 		for i := range tallies {

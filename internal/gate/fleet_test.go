@@ -175,3 +175,38 @@ func TestAClockThatIsSetAheadJoinsNoStretchThatIsStillRunning(t *testing.T) {
 		}
 	}
 }
+
+func TestHQsFleetTestActsOnNoLossOfOneNode(t *testing.T) {
+	on := func(node fleet.NodeID) plan.Suspect { return plan.Suspect{Line: node.Line(), Node: node} }
+	for name, c := range map[string]struct {
+		bad      int
+		suspects plan.Suspects
+		acts     bool
+	}{
+		"one node":              {1, plan.Suspects{on("p01/l01/n1")}, false},
+		"no suspect":            {1, nil, true},
+		"a variant":             {1, plan.Suspects{{Line: "p01/l01", Variant: "arm"}}, true},
+		"two nodes of a plant":  {1, plan.Suspects{on("p01/l01/n1"), on("p01/l01/n2")}, true},
+		"nodes of two plants":   {2, plan.Suspects{on("p01/l01/n1"), on("p02/l01/n1")}, true},
+		"another plant as well": {2, plan.Suspects{on("p01/l01/n1")}, true},
+	} {
+		all := newPlants(12)
+		all[:c.bad].run(1, append([]lot{{60, confirmed(lostDefect)}}, soundShift...)...)
+		for _, l := range all[:c.bad] {
+			l.next.Epoch, l.next.Shadow = 20, true
+		}
+		judge := func() Verdict {
+			f := all.fleet()
+			f.Suspects = c.suspects
+			return f.Judge()
+		}
+		all[c.bad:].run(1, soundShift...)
+		if v := judge(); (len(v.Holds) > 0) != c.acts {
+			t.Errorf("%s: at first the verdict is %+v", name, v)
+		}
+		all[:c.bad].run(100, append([]lot{{60, confirmed(lostDefect)}}, soundShift...)...)
+		if v := judge(); (v.Withdraw != nil) != c.acts {
+			t.Errorf("%s: in the end the verdict is %+v", name, v)
+		}
+	}
+}

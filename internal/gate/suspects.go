@@ -205,9 +205,10 @@ func (v *plantView) onlyNode(scope fleet.Scope, t *health.Tally, counts sliceFil
 	return Machine{}, false
 }
 
-// Suspects returns the nodes and variants that alone show a release's loss, where that has held it or may end its rollout.
+// Suspects returns the nodes and variants that alone show a release's loss, where that has held it or may count against it at HQ.
 func (w *Watch) Suspects(r *Release) (all []plan.Suspect) {
-	if r.Running == nil && !slices.ContainsFunc(r.Holds, plan.HoldRecord.Alarm) {
+	wasLifted := slices.ContainsFunc(r.Lifted, plan.HoldRecord.Alarm)
+	if r.Running == nil && !wasLifted && !slices.ContainsFunc(r.Holds, plan.HoldRecord.Alarm) {
 		return nil
 	}
 	var newest time.Time
@@ -218,11 +219,23 @@ func (w *Watch) Suspects(r *Release) (all []plan.Suspect) {
 	}
 	v := w.view(r, newest)
 	v.leaveOutUnwatched()
-	for _, s := range v.findSuspects() {
-		for i := range v.lines {
-			line := &v.lines[i]
-			held := v.held(fleet.Scope(line.ID)) || v.held(fleet.Scope(r.Plant)) || v.held(fleet.Everything)
-			if s.on(line) && (held || r.Running != nil && (&record{Tally: line.all}).oddsOfLoss(fleetLevel) >= suspicion) {
+	lately := v.findSuspects()
+	// HQ's sums keep a node's lost defects after its repair, so it must go on hearing whose they are.
+	ever := lately
+	if wasLifted {
+		v.Release = new(*r)
+		v.Lifted = nil
+		ever = v.findSuspects()
+	}
+	for i := range v.lines {
+		line, suspects := &v.lines[i], ever
+		if v.held(fleet.Scope(line.ID)) || v.held(fleet.Scope(r.Plant)) || v.held(fleet.Everything) {
+			suspects = lately
+		} else if len(ever) == 0 || (&record{Tally: line.all}).oddsOfLoss(fleetLevel) < suspicion {
+			continue
+		}
+		for _, s := range suspects {
+			if s.on(line) {
 				all = append(all, plan.Suspect{Version: r.Version, Since: r.Since, Line: line.ID, Node: s.Node, Variant: s.Variant})
 			}
 		}
@@ -230,26 +243,32 @@ func (w *Watch) Suspects(r *Release) (all []plan.Suspect) {
 	return all
 }
 
-// restsOnNodes reports whether a rollout's counts would withdraw nothing without the lines on which one node shows the loss.
-func (p *Pool) restsOnNodes(in Input) bool {
-	apart := p.unpooled(in)
+// restsOnNode returns the one node without whose line a rollout's counts would withdraw nothing, if there is one.
+// HQ has no counts by node, so that line must have no other suspect.
+func (p *Pool) restsOnNode(in Input) (plan.Suspect, bool) {
 	for _, s := range in.Suspects {
-		apart[fleet.Scope(s.Line)] = true
-	}
-	tallies := slices.DeleteFunc(p.pooledWithout(in, apart), func(t *health.Tally) bool {
-		return slices.ContainsFunc(in.Suspects, func(s plan.Suspect) bool { return fleet.Scope(s.Line) == t.Scope })
-	})
-	for i, t := range tallies {
-		// A plant's classes have those lines' defects too. It tests them itself, without the node.
-		if slices.ContainsFunc(in.Suspects, func(s plan.Suspect) bool { return fleet.Scope(s.Line.Plant()) == t.Scope }) {
-			tallies[i] = new(*t)
-			tallies[i].Classes = nil
+		line, plant := fleet.Scope(s.Line), fleet.Scope(s.Line.Plant())
+		if !slices.ContainsFunc(in.Lines, func(l Line) bool { return l.ID == s.Line }) || !in.Suspects.OnlyNodeIn(s, line) {
+			continue
+		}
+		apart := p.unpooled(in)
+		apart[line] = true
+		tallies := slices.DeleteFunc(p.pooledWithout(in, apart), func(t *health.Tally) bool { return t.Scope == line })
+		for i, t := range tallies {
+			// A plant's classes have that line's defects too. It tests them itself, without the node.
+			if t.Scope == plant {
+				tallies[i] = new(*t)
+				tallies[i].Classes = nil
+			}
+		}
+		if newHearing(in, tallies).decide().Outcome != RollBack {
+			return s, true
 		}
 	}
-	return newHearing(in, tallies).decide().Outcome != RollBack
+	return plan.Suspect{}, false
 }
 
-// oneNodeWords follows the reason for a rollback that the suspects' nodes have prevented.
+// oneNodeWords follows the reason for a rollback that rests on one node.
 func oneNodeWords(s plan.Suspect) string {
 	return fmt.Sprintf(", but only %s, so it is not withdrawn: check that machine, or skip %s", s.Where(), s.Line)
 }

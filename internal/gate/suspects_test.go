@@ -51,7 +51,14 @@ func (s mixedSite) run(shifts int, bad func(Machine) []lot) {
 
 func (s mixedSite) standing(r *Release) { r.Running, r.Holds, r.Lifted = nil, s.holds, s.lifted }
 
-func (s mixedSite) named() string { return plan.Suspects(s.Suspects(s.release(s.standing))).Words() }
+// named returns what status adds to the reasons of the standing holds.
+func (s mixedSite) named() (words string) {
+	r := s.release(s.standing)
+	for _, h := range s.holds {
+		words += plan.Suspects(s.Suspects(r)).Under(r.Version, h.Scope).Words()
+	}
+	return words
+}
 
 func onMachines(lots []lot, machines ...Machine) func(Machine) []lot {
 	return func(m Machine) []lot {
@@ -156,5 +163,55 @@ func TestHQWithdrawsNothingForALossThatAPlantPutsDownToOneNode(t *testing.T) {
 		if d := r.decide(); d.Outcome != RollBack {
 			t.Errorf("%s: %s, %s", name, d.Outcome, d.Reason)
 		}
+	}
+}
+
+func TestHQWithdrawsForALossThatSeveralNodesShow(t *testing.T) {
+	bad := compared(2000, 400, 40)
+	on := func(node fleet.NodeID) plan.Suspect { return plan.Suspect{Line: node.Line(), Node: node} }
+	blame := func(all ...plan.Suspect) func(*rollout) { return func(r *rollout) { r.Suspects = all } }
+	for name, r := range map[string]rollout{
+		"on two lines": with(canary(bad, bad), blame(on("p01/l01/n1"), on("p01/l02/n1"))),
+		"on one line":  with(canary(bad, sound), blame(on("p01/l01/n1"), on("p01/l01/n2"))),
+	} {
+		if d := r.decide(); d.Outcome != RollBack {
+			t.Errorf("%s: %s, %s", name, d.Outcome, d.Reason)
+		}
+	}
+	if d := with(canary(sound, bad), blame(on("p01/l01/n1"), on("p01/l02/n1"))).decide(); d.Outcome != Wait || !strings.Contains(d.Reason, "only on the node p01/l02/n1") {
+		t.Errorf("where the loss rests on the second of them: %s, %s", d.Outcome, d.Reason)
+	}
+}
+
+// HQ's sums keep the node's lost defects for good.
+func TestHQStillHearsOfANodeOnceItsHoldHasEnded(t *testing.T) {
+	for name, after := range map[string][]lot{"repaired": nil, "gone": {}} {
+		s := newMixedSite(8)
+		s.run(12, onMachines(nodeLosing(10), oneNode))
+		s.obey(Verdict{Lifts: []plan.Hold{s.holds[0].Hold}}) // as a person would
+		s.run(6, onMachines(after, oneNode))
+		if all := s.Suspects(s.release(s.standing)); len(s.holds) > 0 || len(all) != 1 || all[0].Node != oneNode.Node {
+			t.Errorf("%s: the story is %q, and HQ hears of %+v", name, s.story, all)
+		}
+	}
+}
+
+func TestALaterHoldDoesNotNameARepairedNode(t *testing.T) {
+	s := newMixedSite(8)
+	s.run(2, onMachines(nodeLosing(5), oneNode))
+	s.run(12, onMachines(nil))
+	s.run(2, onMachines(nodeLosing(10), itsLineMate))
+	if got, want := s.named(), "; the loss shows on the node p01/l02/n4 (variant x86)"; got != want {
+		t.Errorf("the story is %q, and status adds %q", s.story, got)
+	}
+}
+
+// The line as a whole loses too little for a suspicion.
+func TestASuspectNodeLiftsItsLinesCapBeforeAnyHold(t *testing.T) {
+	s := newMixedSite(8)
+	before := s.verdict(s.standing).MayCap
+	s.run(1, onMachines(nodeLosing(4), oneNode))
+	if after := s.verdict(s.standing).MayCap; len(before) != 8 || len(after) != 7 || slices.Contains(after, oneNode.Node.Line()) || len(s.story) > 0 {
+		t.Errorf("%v had a cap, and then %v; the story is %q", before, after, s.story)
 	}
 }

@@ -37,6 +37,11 @@ func (all Suspects) Under(v Version, scope fleet.Scope) Suspects {
 	return slices.DeleteFunc(slices.Clone(all), func(s Suspect) bool { return s.Version != v || !scope.Covers(string(s.Line)) })
 }
 
+// OnlyNodeIn reports whether s is a node, and no other node or variant of the scope is among them.
+func (all Suspects) OnlyNodeIn(s Suspect, scope fleet.Scope) bool {
+	return s.Node != "" && !slices.ContainsFunc(all, func(other Suspect) bool { return other.Node != s.Node && scope.Covers(string(other.Line)) })
+}
+
 // Words names them, to follow the reason for a hold. It is empty if there are none.
 func (all Suspects) Words() string {
 	if len(all) == 0 {

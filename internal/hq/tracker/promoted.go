@@ -145,7 +145,9 @@ func (t *Tracker) watchFleet(s *rollout.State, now time.Duration) (urgent, lifts
 			quiet[r.Version] = false
 			continue
 		}
-		v := fleetOf(s, r, plants).Judge()
+		f := fleetOf(s, r, plants)
+		f.Suspects = t.suspects(r, fleet.Everything)
+		v := f.Judge()
 		if v.Withdraw != nil {
 			urgent = append(urgent, rollout.Request{By: api.ByGate, Command: rollout.ProvenLoss{Version: r.Version, Decision: v.Withdraw.Withdrawal(r.AllowedLoss)}})
 		} else if len(v.Holds) > 0 {
