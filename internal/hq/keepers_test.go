@@ -14,19 +14,47 @@ import (
 	"kestrel/internal/rpc"
 )
 
-func TestAChangeIsSentAtOnceOnlyToTheKeepersAndThePlantsThatItTouches(t *testing.T) {
-	c, ctx := newFleet(t), t.Context()
+// enrolPlants gives the fleet that many plants, each with one agent.
+func (c *cluster) enrolPlants(count int) (plants []fleet.PlantID, agents map[fleet.PlantID]*agent) {
 	text := "plants:\n"
-	var plants []fleet.PlantID
-	for p := 1; p <= 11; p++ {
+	for p := 1; p <= count; p++ {
 		plants = append(plants, fleet.PlantID(fmt.Sprintf("p%02d", p)))
 		text += fmt.Sprintf("  - {id: %s, lines: [{id: l01, nodes: 2}]}\n", plants[p-1])
 	}
-	must(c.admin.ApplyFleet(ctx, api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text}, Initial: "v1"}))
-	agents := map[fleet.PlantID]*agent{}
+	must(c.admin.ApplyFleet(c.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text}, Initial: "v1"}))
+	agents = map[fleet.PlantID]*agent{}
 	for _, id := range plants {
 		agents[id] = c.enrolAgentOf(id)
 	}
+	return plants, agents
+}
+
+func TestNoPlantWaitsForAChangeOfTheKeepers(t *testing.T) {
+	c := newFleet(t)
+	plants, _ := c.enrolPlants(12)
+	state := func() *committed {
+		leader, _, _ := c.leader()
+		must(0, c.servers[leader].log.Barrier(t.Context()))
+		return c.servers[leader].machine.current.Load()
+	}
+	var k keepers
+	before, first := state(), catchup.Keepers(plants)
+	k.follow(before)
+	must(c.admin.RevokeMachines(t.Context(), []string{string(first[0]) + "/site/1"}, api.Options{Reason: "it was stolen"}))
+	after := state()
+	next := catchup.Keepers(after.Enrolled())
+	other := plants[slices.IndexFunc(plants, func(id fleet.PlantID) bool { return !slices.Contains(first, id) && !slices.Contains(next, id) })]
+	if k.standInFor(after, other, before.position()) {
+		t.Error("a copy may wait although it names other keepers")
+	}
+	if !k.standInFor(after, other, after.position()) {
+		t.Error("a copy that names the new keepers may not wait")
+	}
+}
+
+func TestAChangeIsSentAtOnceOnlyToTheKeepersAndThePlantsThatItTouches(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	plants, agents := c.enrolPlants(11)
 	keepers := catchup.Keepers(plants)
 	others := slices.DeleteFunc(plants, func(id fleet.PlantID) bool { return slices.Contains(keepers, id) })
 	touched, untouched := agents[others[0]], agents[others[1]]
