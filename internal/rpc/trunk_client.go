@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/timing"
 )
 
 // trunkRetry is how long calls go one by one to a replica that has refused a trunk.
@@ -112,7 +113,7 @@ func (t *trunk) run(opener http.RoundTripper, addr string) {
 }
 
 func (t *trunk) dial(opener http.RoundTripper, addr string) (io.ReadWriteCloser, error) {
-	ctx, cancel := context.WithTimeout(t.life, connectTimeout)
+	ctx, cancel := context.WithTimeout(t.life, timing.FirstByte)
 	defer cancel()
 	req, err := newPost(ctx, addr, pathTrunk, nil)
 	if err != nil {

@@ -5,10 +5,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/hex"
 	"errors"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +20,7 @@ import (
 	"time"
 
 	"kestrel/internal/pki"
+	"kestrel/internal/timing"
 )
 
 type trunkOrder struct {
@@ -28,6 +33,7 @@ type trunkOrder struct {
 // trunkRig is a replica behind a firewall, and a machine that calls it.
 type trunkRig struct {
 	*firewall
+	config *tls.Config
 	client *http.Client
 	// arrived and dropped hear of the calls that are held.
 	arrived, dropped chan struct{}
@@ -50,7 +56,8 @@ func newTrunkRig(t testing.TB, caller pki.Name, wrap func(http.Handler) http.Han
 		check(err)
 		return id
 	}
-	r = &trunkRig{client: NewAgentClient(identity(caller).ClientTLS(pki.HQ), nil), arrived: make(chan struct{}, 9), dropped: make(chan struct{}, 9)}
+	r = &trunkRig{config: identity(caller).ClientTLS(pki.HQ), arrived: make(chan struct{}, 9), dropped: make(chan struct{}, 9)}
+	r.client = NewAgentClient(r.config, nil)
 	calls := Handle(func(ctx context.Context, from pki.Name, in trunkOrder) (string, error) {
 		if in.Refuse || from != caller {
 			return "", Errorf(http.StatusConflict, "refused")
@@ -144,6 +151,29 @@ func TestATrunkKeepsItsConnectionOnASlowLink(t *testing.T) {
 	r := trunkBehind(t, 2*leastPingWait)
 	if _, err := r.ask(t.Context(), trunkOrder{Hold: 7 * time.Second}); err != nil || r.connections.Load() != 1 {
 		t.Fatalf("%v, on %d connections", err, r.connections.Load())
+	}
+}
+
+func TestATrunkOpensThroughAProxyBeyondASlowLink(t *testing.T) {
+	t.Parallel()
+	const roundTrip = timing.MaxRoundTrip * 7 / 8
+	r, addr := newTrunkRig(t, pki.AgentName("p01", 1), ServeTrunks)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(roundTrip) // for TCP's handshake, which the firewall does not delay
+		near, _, nearErr := http.NewResponseController(w).Hijack()
+		far, farErr := net.Dial("tcp", addr)
+		if errors.Join(nearErr, farErr) != nil {
+			return // the call fails
+		}
+		_, _ = io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
+		var tunnel firewall
+		go tunnel.relay(far, near, 0)
+		tunnel.relay(near, far, 0)
+	}))
+	defer proxy.Close()
+	client := NewAgentClient(r.config, &url.URL{Scheme: "http", Host: newFirewall(t, proxy.Listener.Addr().String(), roundTrip).addr})
+	if _, err := Call[string](t.Context(), client, addr, PathPlan, trunkOrder{}); err != nil || r.single.Load() != 0 {
+		t.Fatalf("%v, with %d calls on no trunk", err, r.single.Load())
 	}
 }
 
