@@ -259,7 +259,7 @@ func TestSchedules(t *testing.T) {
 
 // TestSeedsThatOnceBreached replays what long runs have found.
 func TestSeedsThatOnceBreached(t *testing.T) {
-	for _, seed := range []uint64{16876, 242, 2367} {
+	for _, seed := range []uint64{16876, 242, 2367, 554} {
 		if w := run(seed, nil); w.breach != "" {
 			t.Errorf("-seed %d: %s", seed, w.breach)
 		}

@@ -59,4 +59,15 @@ func TestOnlyASmallCandidateWaitsForItsLineToBeAdmitted(t *testing.T) {
 		hear(back)
 		fetches(back, "v0")
 	}
+
+	// A rollback may name the very version that the line has queued for.
+	prefetching := after(func(_ *plan.Plan, line *plan.Line) { line.Prefetch = "v2" })
+	prefetching.plan.Models["v2"] = modelOf("v2")
+	hear(prefetching)
+	fetches(prefetching, "")
+	prefetching.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v2", Since: p.Epoch}}
+	})
+	hear(prefetching)
+	fetches(prefetching, "v2")
 }
