@@ -50,3 +50,20 @@ Large labs now get their full traffic during rollouts, where they got a tenth.
 ## Not built
 
 Transfer and hashing do not yet yield to verdicts. A thread of low priority inside the node is no way to do that: Go's collector stops the world, and would wait for that thread. It needs a child process, or a pause between chunks while a part is in hand.
+
+## What a tester found
+
+**Both rollback targets are missed.** We ran `kestrel lab bench rollback --dir /dev/shm` on 32 quiet cores, in turn with release 5. The host withheld under 3 s of a core in each lab.
+
+| Lab | Build | Last bad verdict, ms | Late parts | A node's CPU, ms: a part; a rollout; a rollback | The lab's CPU, s |
+|---|---|---|---|---|---|
+| 6 plants, 750 nodes (target 50) | Release 5 | 164 76 70; 66 66 72 | 0 | 0.51-0.59; 28-41; 3.1-4.8 | 557; 443 |
+| | This one | 74 77 72; 80 69 63 | 0 | 0.43-0.45; 21-29; 3.6-5.1 | 392; 376 |
+| 12 plants, 1,500 nodes (target 100) | Release 5 | 373 291 300 | 34 of 417,322 | 0.55; 31-46; 2.6-4.1 | 1,076 |
+| | This one | 190 152 212 | 46 of 346,823 | 0.46; 21-32; 4.5-4.9 | 935 |
+
+With 750 nodes there is no gain: the medians are 71 and 73 ms. With 1,500 the time fell by over a third, in one lab each. These runs do not tell which change did that. No part went unjudged.
+A rollback costs a node more CPU than before. The lab's CPU fell partly because its rollouts end sooner, so it sends fewer parts. We did not run release 1, against which that target is set.
+
+**The push held** on real processes, beside release 5 under the same faults: lines frozen for 2 and 16 s, cut for 5 and 30 s, or restarted, and one or both agents frozen or killed. The last bad verdict came within 0.3 s of the fault's end in both.
+So it did at each step of an upgrade, with only the old agent or only the new one answering.
