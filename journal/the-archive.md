@@ -51,3 +51,23 @@ The history of one old version takes 3 ms at any age. A search for words that no
 - A live version costs each change a copy of its entry in three maps. With 2,000 names HQ keeps about 18,000.
 - If HQ buries another history that has an archive of its own, it takes only what is still in that state.
 - A webhook whose receiver is down holds the archive back, since its events come from the state.
+
+## What a tester found
+
+A model that had written none of this aged a lab of real processes by 170 rollouts of three model names, with variants and a webhook, and then compared its answers before and after the archiving.
+
+| What broke | Why | Now |
+|---|---|---|
+| After `restore --replace`, an archived version that lines had served named other files | An opening recalls nothing, so the replaced history's version of that name seemed new | A segment's hashes also say which versions it has, and with which files. The other one gets the longer name |
+| `rollback --meta` left out archived versions, with no word | The command names none, so none was recalled | The hashes include metadata. Those versions follow the rest in changes of their own, so no line waits for a disk |
+| A set that named an archived version suspended nothing | The replica took the name for a typing error | The order leaves it out |
+| `--dry-run` and `rollout plan` said that an archived version had never been published | Previews recalled nothing | They see what the command would |
+| `--expect-epoch` was always refused for an archived version | The command's own recall raised the epoch | The expectation moves with that recall |
+| `hq replicas` and the alert showed nothing to copy while segments were missing | They counted only models | They count segments too |
+| Segments crossed the uplink as urgent models did | They are stored among the models | They get what the models leave, as snapshots do |
+
+**What held:** a leader killed between the two steps, every segment damaged on every replica, lost disks, backups, a drill, repeated request ids, and old names and files that were published again. Rollbacks went through all of these.
+
+**A version stays longer than we had written.** The figures of `kestrel quality` name it for 200 series, which is about 100 later versions. Nothing leaves while a line misses the promotions either, since it may yet be offered any of them. And a webhook's place in the history moves only with an event, so changes that cause none wait for the next that does.
+
+**Open:** a history that loses takes its archive with it. To keep that, the index would need segments that hold no part of HQ's own history, and HQ may have no copy of them. The answer now says that the archive is dropped.

@@ -3,6 +3,7 @@ package rollout
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -59,9 +60,31 @@ func (g *Segment) Describe(s *State) past.Segment {
 		}
 	}
 	for _, a := range g.Versions {
-		names = append(append(names, string(a.Model.Version), a.Model.Digest.String()), MetadataPairs(a.Model.Metadata)...)
+		m := &a.Model
+		names = append(names, string(m.Version), m.Digest.String(), recordKey(m.Version), filesKey(m.Version, plan.Files{Model: m.Name, Digest: m.Digest}))
+		names = append(names, MetadataPairs(m.Metadata)...)
 	}
 	return past.Describe(g.Entries[len(g.Entries)-1].Seq, places, names)
+}
+
+// A segment knows these two names for each version whose record it has.
+func recordKey(v plan.Version) string { return "record of " + string(v) }
+func filesKey(v plan.Version, f plan.Files) string {
+	return fmt.Sprintf("%s of %s is %s", v, f.Model, f.Digest)
+}
+
+// archived reports whether the version has left the state, and if so, whether it has those files. It reads nothing, and so
+// serves the rules that cannot wait for a recall: an opening, and a stop order. It errs only if two hashes collide at once.
+func archived(s *State, v plan.Version, files plan.Files) (left, same bool) {
+	if _, known := s.Models[v]; known {
+		return false, false
+	}
+	for _, g := range s.Past.Out() {
+		if g.MayKnow(string(v)) && g.MayKnow(recordKey(v)) {
+			return true, g.MayKnow(filesKey(v, files))
+		}
+	}
+	return false, false
 }
 
 // Subjects returns the versions that an entry is about.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -18,6 +19,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 type fataler interface {
@@ -279,4 +281,65 @@ func TestRandomCommandsGetTheSameAnswersWithAnArchive(t *testing.T) {
 		}
 		w.checkReading(rapid.SampledFrom([]plan.Version{"v1", "v2", "v3", "v4", "v5", "v6"}).Draw(t, "read"))
 	})
+}
+
+// restoredOver returns the state once HQ has replaced its history by a backup's, and the answer.
+func restoredOver(t *testing.T, current, backup *rollout.State) (*rollout.State, api.Result) {
+	t.Helper()
+	s, err := current.Restore(backup, rollout.RescueStep{By: "ann", What: "restored"}, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, result, err := s.Enact(rollout.NewRequest(rollout.Open{Run: 2000}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, result
+}
+
+// otherHistory has parted from that of aged before v2.
+func otherHistory(t *testing.T, commands ...rollout.Command) *rollout.State {
+	t.Helper()
+	s := rollout.Founded(t, rollout.Grid(3, 2))
+	s.Runs.Current, s.Level = 1500, 1
+	return rollout.Commit(t, s, commands...)
+}
+
+func TestARestoreGivesNoArchivedVersionOtherFilesOrAnotherRecord(t *testing.T) {
+	w, others := aged(t), rollout.PublishOf("other").Model
+	s, _ := restoredOver(t, otherHistory(t, rollout.Publish{Version: "v5", Model: others}, rollout.PublishOf("v6")), w.lean)
+	for _, v := range []plan.Version{"v5", "v6"} {
+		recall, err := w.archive.Version(t.Context(), s, v)
+		if w.check(err); text(recall.View(s).Models[v]) != text(w.full.Models[v]) {
+			t.Errorf("%s is now %s, and was %s", v, text(recall.View(s).Models[v]), text(w.full.Models[v]))
+		}
+	}
+	if renamed := plan.Version(fmt.Sprintf("v5.%.12s", others.Digest)); s.Models[renamed].Digest != others.Digest {
+		t.Errorf("HQ's own v5 is not kept as %s", renamed)
+	}
+}
+
+func TestARestoreKeepsTheVersionsOfTheReplacedArchive(t *testing.T) {
+	s, result := restoredOver(t, aged(t).lean, otherHistory(t, rollout.PublishOf("w1")))
+	if !strings.Contains(text(result.Details), "archive is dropped") {
+		t.Errorf("the answer does not say what is lost: %q", result.Details)
+	}
+	_, kept := s.Models["v5"]
+	knownissue.Expect(t, kept, "HQ has forgotten v5, and would give its name to other files")
+}
+
+func TestASetThatNamesAnArchivedVersionSuspendsTheOthers(t *testing.T) {
+	s, orders := aged(t).lean, rollout.NewReplicaOrders(nil)
+	sign := func(d plan.Decision) (plan.Order, error) { return plan.Order{Decision: d}, nil }
+	if o, _ := orders.Issue(s, rollout.NewRequest(rollout.Rollback{Versions: []plan.Version{"v17", "typo"}}), false, sign); o != nil {
+		t.Errorf("a set with an unknown name suspends %s", o.Version)
+	}
+	o, _ := orders.Issue(s, rollout.NewRequest(rollout.Rollback{Versions: []plan.Version{"v5", "v17"}}), false, sign)
+	if o == nil || o.Version != "v17" || o.Set.Size != 1 {
+		t.Fatalf("the order is %+v", o)
+	}
+	req, due := s.Settle(o.Decision, "", *o)
+	if next, _, err := s.Enact(req); !due || err != nil || !next.IsWithdrawn("v17") {
+		t.Errorf("HQ decides it as %+v: %v", req, err)
+	}
 }

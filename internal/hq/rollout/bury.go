@@ -86,6 +86,9 @@ func (d *draft) bury(dead *State, room int) {
 	d.buryGuards(dead)
 	d.awaitIdle(dead.Enrolled())
 	d.keepAsNotes(dead, room)
+	if last := dead.Past.Through(); !d.Continues(plan.Head{Seq: last, Mark: markAt(dead, last)}) {
+		d.detail("the other history's archive is dropped: only a backup of that history has those old versions and their changes")
+	}
 }
 
 // knowsAuthor reports whether the version is withdrawn, and HQ has more than a plant's plan to show for that.

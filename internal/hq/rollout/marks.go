@@ -109,7 +109,7 @@ func markAt(s *State, seq uint64) plan.Mark {
 	if e := s.History.At(seq); e != nil {
 		return markOf(e)
 	}
-	if seq <= s.Past.Through() {
+	if seq > 0 && seq <= s.Past.Through() {
 		return s.Past.MarkAt(seq)
 	}
 	return 0

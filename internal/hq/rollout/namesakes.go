@@ -18,7 +18,11 @@ type Namesakes map[plan.Version]plan.Version
 
 // nameFor returns HQ's name for another history's version, which is longer if HQ has given that one to other files.
 func (s *State) nameFor(v plan.Version, files plan.Files) plan.Version {
-	if _, taken := s.Models[v]; taken && files.Digest != (plan.Digest{}) && !s.Files(v).Same(files) {
+	taken, same := archived(s, v, files)
+	if _, known := s.Models[v]; known {
+		taken, same = true, s.Files(v).Same(files)
+	}
+	if taken && !same && files.Digest != (plan.Digest{}) {
 		return plan.Version(fmt.Sprintf("%.50s.%.12s", v, files.Digest))
 	}
 	return v

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/trust"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
 
@@ -66,8 +67,8 @@ func (d *draft) keepVersions(replaced *State, void usurped) {
 		m.Version = v
 		ours, known := d.Models[v]
 		publishedAgain := ours.Deleted && !m.Deleted && !m.Published.Equal(ours.Published)
-		switch {
-		case known && !publishedAgain:
+		switch left, _ := archived(&d.State, v, plan.Files{}); {
+		case left, known && !publishedAgain:
 		case void.has(m.By, m.Published):
 			d.detail("%s is dropped, since %s had no right to publish it", v, m.By)
 		case known:

@@ -32,6 +32,7 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	if len(members) == 0 {
 		return plan.Decision{}, false
 	}
+	req.Command = withoutArchived(s, c)
 	change, _, _ := afterOrders(s, standing, members).Decide(unworded(req)) // a refusal has no change
 	if change == nil {
 		return plan.Decision{}, false
@@ -104,7 +105,16 @@ func hasDiverged(s *State, model fleet.ModelName) bool {
 
 // toSuspend returns the versions that a rollback has yet to withdraw, in the sequence of their orders.
 func toSuspend(s *State, c Rollback) []plan.Version {
-	return oldestFirst(s, without(c.Members(s), s.IsWithdrawn))
+	return oldestFirst(s, without(withoutArchived(s, c).Members(s), s.IsWithdrawn))
+}
+
+// withoutArchived leaves out the versions of a set that are in the archive. No line serves them, so they need no order.
+func withoutArchived(s *State, c Rollback) Rollback {
+	c.Versions = without(c.Versions, func(v plan.Version) bool {
+		left, _ := archived(s, v, plan.Files{})
+		return left
+	})
+	return c
 }
 
 // suspensionsOf returns all the decisions for a rollback, given the one from anticipate. Those of a set each have a request
