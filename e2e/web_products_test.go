@@ -187,7 +187,7 @@ func TestAReportSaysThatItsChartsMayLackTheLabelsOfAPlantsOwnProof(t *testing.T)
 	r.start("weak", atOnce+neverPassingGate+"max_reinspect_share: off\n")
 	r.promoteDespiteHolds("weak")
 	promoted := r.view().Epoch
-	r.cut("p01") // or HQ might be first
+	r.kill("hq") // or it might be first; a cut link would still deliver the counts that were on their way
 	r.await(func() error {
 		rows := "part,line,defective\n"
 		for _, a := range r.awaitParts("p01", 200) {
@@ -201,7 +201,8 @@ func TestAReportSaysThatItsChartsMayLackTheLabelsOfAPlantsOwnProof(t *testing.T)
 		}
 		return nil
 	})
-	r.heal("p01")
+	r.boot("hq")
+	r.answers()
 	r.awaitRollout("weak", api.RolledBack, 1)
 	b := newBrowser(t)
 	report := b.signIn(r.webLink()) + "/rollbacks/weak/report"
