@@ -15,13 +15,18 @@ import (
 func onAFlawedBackbone(t *testing.T) *rig {
 	t.Helper()
 	r := up(t, setup{fleet: twoPlants})
-	for _, v := range []plan.Version{"v2", "v3"} {
-		r.run("model", "publish", r.model(v, goodModel, smallModel), "--version", string(v), "--meta", "backbone=vit-3")
+	r.shipOnBackbone("vit-3", "v2", "v3")
+	return r
+}
+
+func (r *rig) shipOnBackbone(backbone string, versions ...plan.Version) {
+	r.t.Helper()
+	for _, v := range versions {
+		r.run("model", "publish", r.model(v, goodModel, smallModel), "--version", string(v), "--meta", "backbone="+backbone)
 		r.start(v, atOnce+neverPassingGate)
 		r.awaitServing(fleet.Everything, v)
 		r.promote(v)
 	}
-	return r
 }
 
 // goesStraightToV1 checks the verdicts since a rollback of both.
