@@ -17,6 +17,7 @@ type Fence struct {
 	track     plan.Track
 	memory    *Memory
 	withdrawn []plan.Version
+	narrowed  *ownOrders
 }
 
 // Track returns the fence of a track under the remembered plan. A track that the plan lacks allows nothing.
@@ -51,8 +52,9 @@ func (f Fence) Recent(atHand []plan.Version) plan.Track {
 	return t
 }
 
-// Of returns the fence of a track that Recent has shortened.
+// Of returns the fence of a track that Recent has shortened, for a caller with many questions.
 func (f Fence) Of(t plan.Track) Fence {
+	f.narrowed = f.narrow()
 	f.track = t
 	return f
 }
@@ -75,7 +77,7 @@ func (f Fence) Banned(v plan.Version) bool {
 }
 
 // Withdrawn reports whether a plan or the plant itself has withdrawn the version.
-func (f Fence) Withdrawn(v plan.Version) bool { return f.Banned(v) || f.memory.WithdrawnHere(v) }
+func (f Fence) Withdrawn(v plan.Version) bool { return f.Banned(v) || f.memory.withdrawnBy(f.orders(), v) }
 
 // MayStamp is the one rule that guards every verdict: no plan has withdrawn the version, and it has passed on the track or
 // is its candidate outside a shadow wave. A local rollback does not count here, because it reaches all of a line's nodes

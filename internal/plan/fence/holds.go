@@ -38,7 +38,7 @@ func (f Fence) Held(r plan.Release) bool {
 		// Reach reads every line, and so comes last.
 		return covers(h) || covers(h.Reaching(r, p)) && !slices.ContainsFunc(p.Holds, recorded) && covers(p.Reach(h))
 	}
-	return p != nil && (slices.ContainsFunc(p.Holds, covers) || f.memory.hasOrder(ordered))
+	return p != nil && (slices.ContainsFunc(p.Holds, covers) || hasOrder(f.orders(), ordered))
 }
 
 // SetAside returns a hold for each release that the track would serve without it, newest first, and under that release's

@@ -42,13 +42,13 @@ func (m *Memory) Standing() plan.Locals {
 
 // stands reports whether a decision that binds the machine matches.
 func (m *Memory) stands(match func(plan.Local) bool) bool {
-	return m.hasOrder(func(o *plan.Order) bool { return match(o.Local) }) || m.hasLocal(match)
+	return hasOrder(m.Orders, func(o *plan.Order) bool { return match(o.Local) }) || m.hasLocal(match)
 }
 
 // hasOrder is asked thousands of times in one step of a node with many names, and slices.ContainsFunc would copy each order.
-func (m *Memory) hasOrder(match func(*plan.Order) bool) bool {
-	for i := range m.Orders {
-		if match(&m.Orders[i]) {
+func hasOrder(orders plan.Orders, match func(*plan.Order) bool) bool {
+	for i := range orders {
+		if match(&orders[i]) {
 			return true
 		}
 	}
@@ -60,15 +60,17 @@ func (m *Memory) hasLocal(match func(plan.Local) bool) bool {
 }
 
 // WithdrawnHere reports whether the plant has rolled back the version, or its files, by itself.
-func (m *Memory) WithdrawnHere(v plan.Version) bool {
+func (m *Memory) WithdrawnHere(v plan.Version) bool { return m.withdrawnBy(m.Orders, v) }
+
+func (m *Memory) withdrawnBy(orders plan.Orders, v plan.Version) bool {
 	var files plan.Files // no order ends the zero ones
-	if len(m.Orders) > 0 && m.Plan != nil {
+	if len(orders) > 0 && m.Plan != nil {
 		files = m.Plan.Files(v)
 	}
 	ends := func(o *plan.Order) bool {
 		return o.Withdraws() && (o.Version == v || o.Files().Ends(files) || m.Plan != nil && m.Plan.Reaches(o.Local, v))
 	}
-	return m.hasOrder(ends) || m.hasLocal(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
+	return hasOrder(orders, ends) || m.hasLocal(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
 }
 
 // Suspended reports whether the line should leave the version because a replica has suspended it. One that would take
@@ -78,7 +80,7 @@ func (m *Memory) WithdrawnHere(v plan.Version) bool {
 //
 // A node asks this of every track's releases at each step, so an order for another track must cost it only a glance.
 func (f Fence) Suspended(v plan.Version) bool {
-	orders := f.memory.Orders
+	orders := f.orders()
 	if len(orders) == 0 || f.memory.Plan == nil {
 		return false
 	}
