@@ -77,7 +77,9 @@ func (f Fence) Banned(v plan.Version) bool {
 }
 
 // Withdrawn reports whether a plan or the plant itself has withdrawn the version.
-func (f Fence) Withdrawn(v plan.Version) bool { return f.Banned(v) || f.memory.withdrawnBy(f.orders(), v) }
+func (f Fence) Withdrawn(v plan.Version) bool {
+	return f.Banned(v) || f.memory.withdrawnBy(f.orders(), v)
+}
 
 // MayStamp is the one rule that guards every verdict: no plan has withdrawn the version, and it has passed on the track or
 // is its candidate outside a shadow wave. A local rollback does not count here, because it reaches all of a line's nodes
