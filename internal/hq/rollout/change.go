@@ -92,9 +92,9 @@ func (s *State) Apply(c *Change) (*State, error) {
 	if c.After != s.Seq {
 		return s, ErrStale
 	}
-	next := *s
+	next, own := *s, &ownMaps{}
 	for _, p := range c.Patches {
-		next.assign(p)
+		next.assign(p, own)
 	}
 	next.index.revisions = s.index.revisions.after(s, &next, c.Patches)
 	if c.Entry == nil {
@@ -112,7 +112,7 @@ func (s *State) Apply(c *Change) (*State, error) {
 }
 
 // assign replaces each field that the patch touches, and so leaves alone the states that share the old one.
-func (s *State) assign(p Patch) {
+func (s *State) assign(p Patch, own *ownMaps) {
 	if p.Fleet != nil {
 		s.Fleet = p.Fleet
 	}
@@ -168,11 +168,9 @@ func (s *State) assign(p Patch) {
 	s.Namesakes = overlay(s.Namesakes, p.Namesakes)
 	s.Models = overlay(s.Models, p.Models)
 	s.Runners = overlay(s.Runners, p.Runners)
-	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
-	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)
+	own.assign(s, &p)
 	s.Left = overlay(s.Left, p.Left)
 	s.Heard = overlay(s.Heard, p.Heard)
-	s.First = overlay(s.First, p.First)
 	s.FirstGood = overlay(s.FirstGood, p.FirstGood)
 	s.Recorded = overlay(s.Recorded, p.Recorded, p.Retired...)
 	s.Tokens = overlay(s.Tokens, p.Tokens)

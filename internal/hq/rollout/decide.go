@@ -96,7 +96,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if req.Founds != 0 {
 		founding.Level = req.ReplicasLevel
 	}
-	d.assign(founding)
+	d.assign(founding, nil)
 	if err := d.checkTwoPeople(req.Command); err != nil {
 		return nil, api.Result{}, err
 	}
@@ -173,6 +173,7 @@ type draft struct {
 	// before is the state that the change is decided against.
 	before  *State
 	patches []Patch
+	own     *ownMaps
 	entry   api.Entry
 	notes   []*api.Entry
 	raised  bool
@@ -190,7 +191,7 @@ type draft struct {
 }
 
 func (d *draft) put(p Patch) {
-	d.assign(p)
+	d.assign(p, d.own)
 	d.patches = append(d.patches, p)
 }
 

@@ -102,7 +102,7 @@ func (s *State) Restore(backup *State, step RescueStep, replace bool) (*State, e
 	for name, told := range s.Webhooks {
 		if hook, kept := next.Webhooks[name]; kept && hook.Created.Equal(told.Created) {
 			hook.Alarms, hook.Rejected = hook.Alarms.With(told.Alarms), slices.Concat(hook.Rejected, told.Rejected)
-			next.assign(Patch{Records: trust.Records{Webhooks: map[string]trust.Webhook{name: hook}}})
+			next.assign(Patch{Records: trust.Records{Webhooks: map[string]trust.Webhook{name: hook}}}, nil)
 		}
 	}
 	switch {

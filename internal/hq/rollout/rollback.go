@@ -110,15 +110,21 @@ func (c Rollback) checkFallback(before *State, after *draft, leaving map[fleet.L
 	if twins := without(before.twins(c.Version), before.IsWithdrawn); len(twins) > 0 {
 		names += fmt.Sprintf(" and %s, with the same files,", prose.Some(twins))
 	}
-	publish := ""
-	for line := range after.Fleet.Lines(lines[0]) {
-		if v := after.deletedHead(model.On(line.ID)); v != "" {
-			publish = fmt.Sprintf("publish the deleted %s again, ", v)
-		}
-	}
 	return refused("nothing was rolled back: this would withdraw %s for ever, and leave no good version on any of its lines (%s). "+
 		"To go back to %s, roll back the version after it. To withdraw it, %sname a replacement with --to, or add --without-fallback",
-		names, prose.Some(lines), c.Version, publish)
+		names, prose.Some(lines), c.Version, publishAgain(after, lines[0], model))
+}
+
+// publishAgain returns that way out of a refusal, if one of the lines lacks only the files of its fallback.
+func publishAgain(after *draft, lines fleet.Scope, models ...fleet.ModelName) string {
+	for line := range after.Fleet.Lines(lines) {
+		for _, model := range models {
+			if v := after.deletedHead(model.On(line.ID)); v != "" {
+				return fmt.Sprintf("publish the deleted %s again, ", v)
+			}
+		}
+	}
+	return ""
 }
 
 // deletedHead returns the version that a track is to run if its files are deleted, or "".

@@ -62,6 +62,7 @@ func (c Rollback) decideSet(d *draft) error {
 	for _, r := range d.Active() {
 		maps.Copy(tried, plan.SetOf(d.names(r.Version)...))
 	}
+	defer inPlace(d)()
 	why := d.why("rolled back by %s", d.entry.By)
 	for _, v := range slices.SortedStableFunc(slices.Values(fresh), func(a, b plan.Version) int { return trueFirst(tried[a], tried[b]) }) {
 		if !d.IsWithdrawn(v) {
@@ -72,7 +73,7 @@ func (c Rollback) decideSet(d *draft) error {
 	d.entry.Versions = fresh
 	if lines, stranded := leaving.strands(&before, d); stranded && !c.WithoutFallback {
 		return refused("nothing was rolled back: this would withdraw %s for ever, and leave no good version on any of their lines (%s). "+
-			"Leave out a version to go back to, or add --without-fallback", prose.Some(fresh), prose.Some(lines))
+			"Leave out a version to go back to, %sor add --without-fallback", prose.Some(fresh), prose.Some(lines), publishAgain(d, lines[0], leaving.models()...))
 	}
 	if c.unworded {
 		return nil

@@ -203,3 +203,8 @@ func TestASetNamesTheVersionsThatStayWithItsWeights(t *testing.T) {
 	says(t, s, set(versions[1:]...), nil, "w00 has the same weights, and stays in service")
 	says(t, s, set(versions[1:]...), nil, "w11 may also share weights")
 }
+
+func TestARefusedSetNamesTheDeletedVersionBelowIt(t *testing.T) {
+	s := commit(t, onV4(t), DeleteModel{Version: "v1"})
+	says(t, s, set("v2", "v3", "v4"), ErrRefused, "publish the deleted v1 again")
+}

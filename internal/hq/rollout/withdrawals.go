@@ -183,6 +183,7 @@ func (d *draft) withdraw(v plan.Version, why string) {
 
 // withdrawFiles is withdraw, and says nothing of the versions that stay.
 func withdrawFiles(d *draft, v plan.Version, why string) {
+	defer inPlace(d)()
 	exposed := d.exposed(v)
 	for _, twin := range without(d.twins(v), d.IsWithdrawn) {
 		d.withdrawOnly(twin, fmt.Sprintf("it has the same files as %s, which was %s", v, why))
@@ -253,6 +254,7 @@ func (d *draft) nameDivergedTwins(v plan.Version) {
 // buryWithdrawals takes over the rollbacks of another history: its names, and its files under any name that they have here.
 // Whoever waits for one of them then waits for every line again.
 func (d *draft) buryWithdrawals(names []plan.Version, files plan.Withdrawals, why string) {
+	defer inPlace(d)()
 	fresh := without(names, d.IsWithdrawn)
 	for _, v := range fresh {
 		files = files.With(d.Files(v))
@@ -280,8 +282,8 @@ func (d *draft) buryWithdrawals(names []plan.Version, files plan.Withdrawals, wh
 			}
 		}
 	}
-	for _, v := range fresh {
-		d.nameSameWeights(v)
+	if len(fresh) > 0 {
+		nameKin(d, fresh)
 	}
 }
 
