@@ -56,9 +56,11 @@ type tracePage struct {
 type tracedPart struct {
 	ID, Second string
 	Version    plan.Version
-	Rejected   bool
-	Time       time.Time
-	Node       fleet.NodeID
+	// JudgedBy is the version with its variant and runner.
+	JudgedBy string
+	Rejected bool
+	Time     time.Time
+	Node     fleet.NodeID
 }
 
 func parseQuery(v *ui.Visit) (q part.Query, _ error) {
@@ -126,7 +128,8 @@ func (p *pages) trace(v *ui.Visit) (ui.Page, error) {
 }
 
 func traced(node fleet.NodeID, r *part.Record) tracedPart {
-	return tracedPart{ID: strings.Clone(r.ID), Second: r.SecondOpinion(), Version: r.Version, Rejected: r.Reject, Time: r.Time, Node: node}
+	by := part.Verdict{Version: r.Version, Variant: r.Variant, Runner: r.Runner}.JudgedBy()
+	return tracedPart{ID: strings.Clone(r.ID), Second: r.SecondOpinion(), Version: r.Version, JudgedBy: by, Rejected: r.Reject, Time: r.Time, Node: node}
 }
 
 func (page *tracePage) fill(v *ui.Visit, q part.Query, trace *part.Trace) error {
