@@ -85,6 +85,8 @@ To drop the keepers would have been simpler, but each change would again cost ev
 
 **A plant whose own plan keeps changing still gets no lease.** Rollouts started and ended on one line, and another line of that plant waited for a minute and never served its version. That took eight changes a second at 120 ms, or four at 300 ms. There are two causes, by reading. HQ's answer names a newer plan than the plant has. And each new plan ends the node's poll before an exchange that began after it has returned. So it is not enough to accept a lease under a later plan. The agent would also have to hold plans back from its nodes for a round trip, which delays cancels and holds, or a lease would have to outlive its poll. Neither was built, and the case is a known issue.
 
+**A node that enrolled in maintenance changed its plant's plan without an epoch.** Plans name such nodes, so that a trace can say what it may lack. In release 5 the fleet's next epoch brought that along. Now the plant could have waited for ever, so such an enrolment raises the epoch. Any change that alters a plan must now raise it.
+
 **Lesser.** `status PLANT` put the fleet's epoch above agents with a lower one, which read as lag. One mutant had ceased to break anything when the leader came to compare fewer plans.
 
 **What held.**

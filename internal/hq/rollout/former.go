@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"slices"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/trust"
@@ -24,6 +25,25 @@ func (d *draft) noteFormer(next *fleet.File) {
 	}
 	if len(former) > 0 {
 		d.put(Patch{Former: former})
+	}
+}
+
+// noteEnrolled raises the epoch if a node that is not at work has enrolled for the first time, since plans then name it.
+func (d *draft) noteEnrolled() {
+	for _, p := range d.patches {
+		for name := range p.Machines {
+			if _, known := d.before.Machines[name]; known || trust.IsAgent(name) {
+				continue
+			}
+			id := fleet.NodeID(name)
+			_, left := d.Left[id]
+			for line := range d.Fleet.Lines(fleet.Scope(id.Line())) {
+				left = left || slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return n.ID == id && n.Maintenance })
+			}
+			if left {
+				d.raise()
+			}
+		}
 	}
 }
 

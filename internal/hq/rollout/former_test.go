@@ -36,3 +36,19 @@ func TestAPlanNamesEveryEnrolledNodeThatIsNotAtWork(t *testing.T) {
 		t.Errorf("the plan has the former nodes %v", p.Former)
 	}
 }
+
+func TestAPlantHearsOfANodeThatEnrolsInMaintenance(t *testing.T) {
+	file := fleetFile(t, grid(2, 1))
+	file.Plants[0].Lines[0].Nodes[0].Maintenance = true
+	before := commit(t, founded(t, grid(2, 1)), ApplyFleet{File: file})
+	if s := commit(t, before, enrolled("p1/l1/n2", "at work")); s.Epoch != before.Epoch {
+		t.Error("a node at work raises the epoch by enrolling")
+	}
+	s := commit(t, before, enrolled("p1/l1/n1", "spare"))
+	if p := s.Plan("p1"); p.Former["p1/l1/n1"] == 0 || p.Epoch == before.Plan("p1").Epoch {
+		t.Errorf("the plan names the former nodes %v, and has the epoch %d", p.Former, p.Epoch)
+	}
+	if PlanEpoch(s, "p2") != PlanEpoch(before, "p2") {
+		t.Error("it touches another plant")
+	}
+}

@@ -28,6 +28,7 @@ func (c trusting[C]) decide(d *draft) error {
 	if err := c.Command.Decide(d.trust()); err != nil {
 		return err
 	}
+	d.noteEnrolled()
 	// A plan names only the runs that have begun an epoch, and so could not tell otherwise whether it knows of this change.
 	makes := d.entry.Action == api.ActionCreateToken || d.entry.Action == api.ActionAddWebhook
 	if makes && len(d.patches) > 0 && d.Runs.Current != d.Runs.OfEpoch && d.hasReopened() {
