@@ -159,6 +159,32 @@ func TestASpareOfAnotherKindFetchesItsVariantAndMarksItsVerdictsUntilThatHasPass
 	})
 }
 
+func TestAVariantDoesNotPassBesideABaselineThatHasPassedNoGate(t *testing.T) {
+	if inVirtualTime(t, TestAVariantDoesNotPassBesideABaselineThatHasPassedNoGate) {
+		return
+	}
+	const spare = "p01/l01/n2"
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [n1, n2]}]}]"})
+	// The two versions agree on every part, as they would if both had been exported for the spare's kind with the same fault.
+	alike := withVariants(goodModel)
+	alike.Seed = "same"
+	for i, v := range []plan.Version{"v2", "v3"} {
+		alike.LoadMS = i
+		r.publish(v, alike)
+		r.start(v, atOnce+neverPassingGate)
+		r.awaitServing(fleet.Everything, v)
+		r.promote(v)
+	}
+	r.run("fleet", "apply", r.file("spare.yaml", r.fleetText("plants: [{id: p01, lines: [{id: l01, nodes: [n1, {id: n2, tags: {hw: xeon}}]}]}]")))
+	r.awaitImpairment(spare, health.UnpassedVariant, true)
+	since := clock.Now()
+	r.awaitHistory("the variant cpu of v3 has passed")
+	clock.Sleep(t.Context(), 40*time.Second)
+	if got := slices.DeleteFunc(r.unmarked(spare, "v3"), func(a traffic.Attempt) bool { return a.Sent <= since }); len(got) > 0 {
+		t.Errorf("%d verdicts are not marked, such as %+v", len(got), got[0])
+	}
+}
+
 func TestARollbackToVariantsThatHavePassedNoGateMarksTheirVerdicts(t *testing.T) {
 	if inVirtualTime(t, TestARollbackToVariantsThatHavePassedNoGateMarksTheirVerdicts) {
 		return

@@ -26,7 +26,9 @@ func Releases(m *fence.Memory, model fleet.ModelName, shipped map[fleet.NodeID]t
 		// A rollout that turns the comparison off still has its disagreement alarm.
 		unwatched := r.SentBack || r.Unwatched && all[i].Running == nil
 		terms := LineTerms{ID: line.ID, Baseline: baseline.Version, Unwatched: unwatched, Complete: completeUntil(line, shipped)}
-		terms.Mixed = p.Variants[r.Version].Mixed(line.Line)
+		if variants := p.Variants[r.Version]; len(variants) > 0 {
+			terms.Mixed, terms.Testable = variants.Mixed(line.Line), variants.Testable(line.Line, p.Variants[baseline.Version])
+		}
 		terms.AllowedLoss, terms.Lag = f.Tolerance(r)
 		if !slices.ContainsFunc(all[i].Lines, func(l LineTerms) bool { return l.ID == line.ID }) {
 			all[i].Lines = append(all[i].Lines, terms)

@@ -46,6 +46,8 @@ type LineTerms struct {
 	Unwatched bool
 	// Mixed lists the variants that it runs in shadow, if there are several.
 	Mixed []plan.VariantName
+	// Testable lists the variants for whose pass its labels count.
+	Testable []plan.VariantName
 	// Complete is the time up to which all of its nodes have sent their records.
 	Complete time.Time
 }

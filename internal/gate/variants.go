@@ -51,7 +51,12 @@ func (w *Watch) Variants(r *Release, now time.Time) health.VariantEvidence {
 		return found
 	}
 	for _, name := range r.Variants {
-		own := record{Tally: v.pool(func(line *lineView) health.Tally { return line.ofVariant(name) })}
+		own := record{Tally: v.pool(func(line *lineView) health.Tally {
+			if !slices.Contains(line.Testable, name) {
+				return health.Tally{}
+			}
+			return line.ofVariant(name)
+		})}
 		if own.Labels > 0 && own.passesAlone(c) && own.oddsOfLoss(plantLevel.allowing(v.allowed)) < suspicion {
 			found.Passed = append(found.Passed, name)
 		}

@@ -28,7 +28,7 @@ var impairmentWords = map[Impairment]string{
 	SlowFallback:      "a rollback would come too late, because the fallback is not loaded, and would take minutes to load or compile: give the node a second slot, or its runner a cache",
 	StandIn:           "all verdicts are marked reinspect, because another version stands in: the node's release fails on the line's parts or is too slow for them, or neither it nor its baseline runs there",
 	UnconfirmedPlan:   "all verdicts are marked reinspect, because too few machines have answered since the node's start to rule out a missed rollback: bring back the link or both agents, or see kestrel plant start-node",
-	UnpassedVariant:   "all verdicts are marked reinspect, because the node's variant has passed no gate: label the parts that either version rejects until it has, or ship a new version",
+	UnpassedVariant:   "all verdicts are marked reinspect, because the node's variant has passed no gate: ship a new version, or label its parts if the node also runs an earlier one that has passed",
 	UnknownNames:      "many parts get no verdict, because they name a model that the line does not list: correct the station, or the fleet file",
 }
 

@@ -58,6 +58,23 @@ func (vs Variants) On(line fleet.Line, nodes []fleet.Node) (names []VariantName)
 	return names
 }
 
+// Testable returns the variants that a line's labels can pass, given those of its baseline. A pass says only that a variant is no
+// worse than the baseline on the same nodes, so that must itself have passed on each of them.
+func (vs Variants) Testable(line fleet.Line, baseline Variants) []VariantName {
+	var trusted, untrusted []fleet.Node
+	for _, n := range line.Nodes {
+		switch old, fits := baseline.For(line.TagsOf(n.ID)); {
+		case n.OneSlot:
+		case len(baseline) == 0 || old.Passed:
+			trusted = append(trusted, n)
+		case fits:
+			untrusted = append(untrusted, n)
+		}
+	}
+	spoilt := vs.On(line, untrusted)
+	return slices.DeleteFunc(vs.On(line, trusted), func(name VariantName) bool { return slices.Contains(spoilt, name) })
+}
+
 // Mixed returns the variants that the line can run in shadow, if there are several. The line's own labels must cover each.
 func (vs Variants) Mixed(line fleet.Line) []VariantName {
 	if len(vs) == 0 {

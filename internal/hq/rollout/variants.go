@@ -185,8 +185,14 @@ func firstLive(s *State, v plan.Version, t *Targets) map[plan.VariantName]int {
 	return waves
 }
 
+// testable returns the variants that a line's labels can pass, beside what it serves without the version.
+func testable(s *State, v plan.Version, line fleet.Line) []plan.VariantName {
+	baseline := s.StandingOf(s.NameOf(v).On(line.ID)).Fallback.Version
+	return PlanVariants(s, v).Testable(line, PlanVariants(s, baseline))
+}
+
 // testers returns the plants that can pass a variant by the end of a wave: they send labels, and have a required node that
-// runs it beside the baseline.
+// runs it beside a baseline that has passed.
 func testers(s *State, r *Rollout, t *Targets, name plan.VariantName, wave int) (plants []fleet.PlantID) {
 	if r.Spec.Gate.MaxRecallDrop == nil {
 		return nil
@@ -195,7 +201,7 @@ func testers(s *State, r *Rollout, t *Targets, name plan.VariantName, wave int) 
 	for _, p := range s.Fleet.Plants {
 		tests := func(line fleet.Line) bool {
 			nodes := without(twoSlots(line), func(n fleet.Node) bool { return !required(n.ID) })
-			return slices.Contains(variants.On(line, nodes), name) && !s.StaysOn(line.ID, r.Version)
+			return slices.Contains(variants.On(line, nodes), name) && !s.StaysOn(line.ID, r.Version) && slices.Contains(testable(s, r.Version, line), name)
 		}
 		if !p.NoLabels && slices.ContainsFunc(p.Lines, tests) {
 			plants = append(plants, p.ID)
@@ -228,7 +234,7 @@ func UntestedNote(r *Rollout, t *Targets) string {
 	if len(r.Untested) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("no required node compares %s with the old version on labelled parts before it serves, so wave %d waits for a person: kestrel rollout approve %s",
+	return fmt.Sprintf("no required node compares %s on labelled parts, and with an old version that has passed on such nodes, before it serves, so wave %d waits for a person: kestrel rollout approve %s",
 		variantWords(r.Untested), approvingWave(r, t), r.Version)
 }
 
