@@ -119,7 +119,13 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 
 // runnerOf returns the name of the runner that the files bring, or "". It needs n.mu.
 func (n *node) runnerOf(item plan.Item) string {
-	variant, _ := n.rules.Plan().VariantOf(item.Version, n.id)
+	p := n.rules.Plan()
+	for _, variant := range p.Variants[item.Version] {
+		if variant.Name == item.Variant {
+			return variant.Runner
+		}
+	}
+	variant, _ := p.VariantOf(item.Version, n.id)
 	return variant.Runner
 }
 

@@ -32,7 +32,7 @@ func (n *Node) state(orders Orders) {
 	var works []plan.Version
 	for _, t := range n.tracks {
 		report.SetTrack(t.report(orders.Duties[t.model], report.Fetch))
-		report.OnDisk, works = append(report.OnDisk, t.stocked...), append(works, t.versions.works...)
+		report.OnDisk, works = append(report.OnDisk, t.shared()...), append(works, t.versions.works...)
 	}
 	n.statement = poll.Statement{
 		Format: poll.Format, Report: report, Epoch: n.highest(), Place: n.memory.Plan.Point(), Stamped: n.stamp.epoch(),

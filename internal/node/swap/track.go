@@ -76,6 +76,8 @@ type Track struct {
 	stocked   []plan.Version
 	parts     parts
 	respite   respite
+	// oldVariants has those of stocked whose files are of another variant than the node's tags choose now.
+	oldVariants []plan.Version
 	// refitFrom is when the serving version's new variant may be tried again.
 	refitFrom time.Duration
 	// overdue is a version whose first load on the line has taken so long that it may hang.

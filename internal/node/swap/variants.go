@@ -20,6 +20,37 @@ func (n *Node) itemIn(p *plan.Plan, v plan.Version) plan.Item {
 	return plan.Item{Version: v, Model: variant.Model, Variant: variant.Name}
 }
 
+// atHand returns the item, or in its place another variant that the disk still has from before the node's tags changed.
+// So a restart or a rollback does not wait for the download.
+func (t *Track) atHand(due plan.Item, held func(plan.Digest) bool) plan.Item {
+	if due.Variant == "" || held(due.Model.Digest) {
+		return due
+	}
+	for _, other := range t.obeyed.Plan.Variants[due.Version] {
+		if held(other.Model.Digest) {
+			return plan.Item{Version: due.Version, Model: other.Model, Variant: other.Name}
+		}
+	}
+	return due
+}
+
+// shared returns the stocked versions that other machines can get from the node. They go by its tags.
+func (t *Track) shared() []plan.Version {
+	return slices.DeleteFunc(slices.Clone(t.stocked), func(v plan.Version) bool { return slices.Contains(t.oldVariants, v) })
+}
+
+// noteVariant records which variant of a version the node has to load. The failures of the last one say nothing of it.
+func (t *Track) noteVariant(item plan.Item) {
+	vs := &t.versions
+	if last := vs.variants[item.Version]; item.Variant != "" && item.Variant != last {
+		if last != "" && vs.failed(item.Version) && vs.trying != item.Version {
+			vs.setRecord(item.Version, Strike{})
+			delete(vs.failedAt, item.Version)
+		}
+		vs.variants[item.Version] = item.Variant
+	}
+}
+
 // unfit reports whether the node fits none of the version's variants.
 func (t *Track) unfit(v plan.Version) bool {
 	return len(t.obeyed.Plan.Variants[v]) > 0 && t.item(v).Variant == ""

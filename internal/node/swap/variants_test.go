@@ -105,3 +105,27 @@ func TestANodeThatFitsNoVariantKeepsItsVersionAndSaysWhy(t *testing.T) {
 		t.Errorf("the node fetches %+v", s.orders.Fetch)
 	}
 }
+
+func TestTheFailuresOfOneVariantDoNotDelayAnother(t *testing.T) {
+	s := onVariantA(t, twoSlots)
+	s.rollOut("v2")
+	s.failsToLoad("v2")
+	s.loading("")
+	s.lacks = []plan.Version{"v1b"}
+	s.retag("b", "a")
+	s.loadsVariant("v2", "b")
+}
+
+func TestARetaggedNodeThatRestartsBeforeItsDownloadJudgesWithItsOldVariant(t *testing.T) {
+	s := onVariantA(t, twoSlots)
+	s.lacks = []plan.Version{"v1b"}
+	s.retag("b", "a")
+	s.boot()
+	s.loadsVariant("v1", "a")
+	if s.marks("v1", false); s.orders.Fetch.Model != modelOf("v1b") {
+		t.Fatalf("the node fetches %+v", s.orders.Fetch)
+	}
+	s.lacks = nil
+	s.step()
+	s.loadsVariant("v1", "b")
+}

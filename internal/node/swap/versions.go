@@ -37,6 +37,8 @@ type versions struct {
 	// failedAt and loadTimes are of this boot.
 	failedAt, loadTimes map[plan.Version]time.Duration
 	admission           admission
+	// variants has the variant that each version's record is about.
+	variants map[plan.Version]plan.VariantName
 	// trying is the version whose load has earned a strike, and has yet to end.
 	trying plan.Version
 	// changed is called when the strikes have changed.
@@ -48,6 +50,7 @@ func recall(now time.Duration, h History, changed func()) versions {
 	vs := versions{
 		works: h.Works, strikes: h.Strikes, changed: changed,
 		failedAt: map[plan.Version]time.Duration{}, loadTimes: map[plan.Version]time.Duration{},
+		variants: map[plan.Version]plan.VariantName{},
 	}
 	for _, s := range vs.strikes {
 		if s.Survived && vs.working(s.Version) {
@@ -209,6 +212,7 @@ func (vs *versions) rest(v plan.Version) time.Duration {
 func (vs *versions) forget(gone func(plan.Version) bool, replaced func(plan.Release) bool) {
 	vs.works = slices.DeleteFunc(slices.Clone(vs.works), gone)
 	maps.DeleteFunc(vs.loadTimes, func(v plan.Version, _ time.Duration) bool { return gone(v) })
+	maps.DeleteFunc(vs.variants, func(v plan.Version, _ plan.VariantName) bool { return gone(v) })
 	vs.strikes = slices.DeleteFunc(slices.Clone(vs.strikes), func(s Strike) bool { return replaced(s.Release) || gone(s.Version) })
 	maps.DeleteFunc(vs.failedAt, func(v plan.Version, _ time.Duration) bool { return vs.count(v) == 0 })
 }
