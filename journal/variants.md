@@ -19,7 +19,7 @@ Each replica derives the subsets from the whole, so backups hold only that. It c
 
 The first plan was a rule at each way by which a line comes to serve: waves, late offers, `--to`, `--initial`, a new line, a spare, a restore. Each that we forgot would have been a silent hole.
 Instead a version's record keeps a basis for each variant, the plan repeats whether there is one, and **a node marks every verdict of a variant that has none.** The rest only sees to it that a sound variant gets its basis in time:
-the default canaries and each shadow cover every variant, and a wave waits for the passes. A spare of a new kind needs no command, since its marked parts get labels, and those pass its variant.
+the default canaries and each shadow cover every variant, and a wave waits for the passes. A spare of a new kind needs no command if it also runs a baseline that has passed, since its marked parts get labels, and those pass its variant.
 
 | How HQ learns what a variant has shown | Why, or why not |
 |---|---|
@@ -50,3 +50,23 @@ We do not empty it when the runner's files change, since an update of the C libr
 One line of three nodes judged 40 parts a second on a busy machine. It went from the host's runner to a version that brought ONNX Runtime 1.24.2, to one that brought 1.26.0, and back, which took 90 ms.
 Then it took a version with two variants, OpenVINO 2026.4 on one node (137 MB) and ONNX Runtime 1.26 on two (61 MB), and rolled that back in 118 ms. None of 5,743 parts was unjudged or late.
 No GPU was tried, so the cache options that `kestrel-onnx` gives to TensorRT and to its OpenVINO provider have never run.
+
+## What a tester found
+
+A model followed the manual on real processes, with ONNX Runtime 1.24 and OpenVINO on one line, and tried 35 faulty folders. It also ran faults in virtual time. Four things broke:
+
+| What | Mend |
+|---|---|
+| A spare of a new kind compared its variant with the last version's variant for that kind, which had never been tested either. Both missed 60% of the defects, so it passed after 40 s and marked nothing | A line's labels count for a pass only beside a baseline that has a basis on those nodes. A rollout with no such canary asks a person. The cost: that spare now marks its verdicts until the next version |
+| A retagged node that restarted before its download had ended ignored the variant on its disk. With the link cut it went back two versions, and with no older one it would have judged nothing | It keeps and loads the old variant until it has the new one |
+| Failures were counted by version, so those of a wrong variant kept the right one resting, for up to 17 hours | Another variant starts with a clean record |
+| A line whose odd PC came last ran the shadow on all of its nodes, so none kept the fallback | That PC takes another's place |
+
+Comparing the spare's recall with its line mates' would have let it pass by itself, but a plant does not count missed defects by machine.
+
+**What held.** A damaged runner, a damaged cache, a tuning, a retag during a rollout, a set's rollback, HQ's loss of all disks with a restore, and an upgrade from release 5 one machine at a time. None of 37,954 parts on the real runners was unjudged, and 19 were late on a crowded machine.
+
+**Rules without a test.** Of 27 rules that were taken out in turn, nine left the tests of variants passing. Among them were the wave's wait for a pass, and a mixed line's need of labels for each variant. Each has a test now.
+
+**Left as it is.** While an agent fetches one variant, the nodes of the next can say that they cannot get the model from any source. A fleet file may give a node tags that fit no variant of its fallback, and a rollback then sends it one version further back.
+A retag still drops the old variants of parked names, and of the agents, at once.

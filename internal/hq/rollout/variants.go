@@ -332,16 +332,27 @@ func withEachVariant(l layout, plants []ranked, canaries []fleet.Scope) []fleet.
 	return canaries
 }
 
-// takersOfEachVariant adds to the nodes that run a halved line's shadow one of each variant that they lack.
+// takersOfEachVariant adds to the nodes that run a halved line's shadow one of each variant that they lack. It takes the
+// place of one whose variant another runs too, so that as many keep the fallback.
 func takersOfEachVariant(l layout, line fleet.Line, place Place, takers []fleet.NodeID) []fleet.NodeID {
 	variants := PlanVariants(l.State, l.rollout.Version)
 	if len(variants) == 0 || !place.Halved {
 		return takers
 	}
-	chosen := without(twoSlots(line), func(n fleet.Node) bool { return !slices.Contains(takers, n.ID) })
+	covered := func(nodes []fleet.NodeID) int {
+		return len(variants.On(line, without(twoSlots(line), func(n fleet.Node) bool { return !slices.Contains(nodes, n.ID) })))
+	}
 	for _, n := range twoSlots(line) {
-		if more := append(slices.Clip(chosen), n); len(variants.On(line, more)) > len(variants.On(line, chosen)) {
-			chosen, takers = more, append(slices.Clip(takers), n.ID)
+		more := append(slices.Clip(takers), n.ID)
+		if covered(more) == covered(takers) {
+			continue
+		}
+		takers = more
+		for i := range slices.Backward(more) {
+			if fewer := slices.Delete(slices.Clone(more), i, i+1); covered(fewer) == covered(more) {
+				takers = fewer
+				break
+			}
 		}
 	}
 	return takers

@@ -26,9 +26,6 @@ func TestOnlyAPlantsWordCoversAMixedLineAndOnlyAFreshOnePassesAVariant(t *testin
 			{Name: "cpu", Model: plan.Model{Digest: plan.Digest{2, 2}}},
 		}},
 	})
-	if h.s.Level != 1 {
-		t.Errorf("a version with variants leaves the fleet at level %d", h.s.Level)
-	}
 	spec, err := rollout.ParseSpec("rollout.yaml", []byte("version: v2"))
 	if err != nil {
 		t.Fatal(err)

@@ -17,3 +17,22 @@ func TestAVariantWhoseOnlyBaselineHasPassedNoGateWaitsForAPerson(t *testing.T) {
 		t.Errorf("beside a baseline that has passed, the rollout asks about %v", untested)
 	}
 }
+
+func TestAMixedLinesShadowLeavesANodeWithTheFallback(t *testing.T) {
+	s := commit(t, founded(t, withNode(grid(1, 1), orin)), withVariants("v3", "orin", "any"), start(t, "version: v3"))
+	for range 2 {
+		if takers := s.Targets["v3"].Takers["p1/l1"]; len(takers) != 4 || !slices.Contains(takers, "p1/l1/n6") {
+			t.Errorf("of five nodes, these run the shadow: %v", takers)
+		}
+		s = passWave(t, s)
+	}
+}
+
+func TestVariantsAndRunnersNeedLevelOne(t *testing.T) {
+	for _, c := range []Command{withVariants("v3", "orin", "any"), allowORT} {
+		s := *founded(t, grid(1, 1))
+		if s.Level = 0; commit(t, &s, c).Level != 1 {
+			t.Errorf("%T leaves the fleet at a level that release 5 would take for its own", c)
+		}
+	}
+}
