@@ -61,3 +61,5 @@ If a baseline rejects every faded frame, the alarm now takes about 500 parts, as
 An alarm that has another cause still keeps its line from holding a bad version. Every pass is marked then.
 
 **A wave that began during an alarm gave an untrue reason:** that the line had not been seen to judge parts. It now names the alarm.
+
+**A stop made a fade of a camera that had joined.** A later tester, also a model, stopped a new line for 20 s within its first 400 frames, in the package's bench. That lowered the later pace, and a sound line raised `frames_dark`. The pace now leaves out gaps of over ten times the mean.

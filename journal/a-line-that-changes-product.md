@@ -15,3 +15,8 @@ A begun wave could only lose nodes, so a plant whose three required lines had al
 The first wave, and the first that serves, always keep a line. `TestParkedLinesLeaveNoWaveWithoutEvidence` checks both over random orders.
 
 **Cost.** If the old name stays loaded, the wave still waits up to `health_max_age` after its last part. A line that returns to the product during the rollout stays out of it.
+
+## What a tester found
+
+A model that had written none of this changed the product of one line, and of a whole plant, before their wave, on real processes, and killed HQ's leader. The lines were parked, and judged with the old version when they returned. The rollback reached every node.
+A wave whose only line is parked has no other to require, so it goes by the earlier waves' labels.

@@ -30,3 +30,17 @@ All held, and each now has a test.
 - **A leader that the replicas reach and the plants do not.** Followers relay the exchange. Where the packets vanish, a download first waits 3 s for the leader.
 - **One-slot nodes that run 50 ms in every 400 and 900.** The line took a version and left it, and never had all nodes out. The rollback took about 9 s.
 - **Every certificate expires while the whole fleet is off.** HQ opens, and the plant follows. I first took the agents' certificates of one day for a bug: a closed HQ gives those, and the next hourly call extends them.
+
+## What a tester found
+
+A model that had written none of this looked into a failed run of seed 2 on starved cores. Its last wait gave up after three minutes, saying that an agent had not finished copying.
+
+**The message proved less than we thought.** A wait gave only its last reason, which may have stood for a moment. It now names its commonest too. The run's logs do not show a failed copy of records, so its cause is not proven. They show that both agents of that plant had failed to get the other's references.
+
+**A starved agent does stop copying.** We let both agents of four lines run for 20 ms in every 620, for 170 s. A call for a page has 2 s. Once one has failed, the next page is larger, and in the last two minutes nearly all failed. An agent that has seen that it lacks something then says so, rightly, until a copy ends. Both caught up within 5 s of getting cores.
+
+**The calls that linger were a wrong guess.** Release 5 showed the same warning under that test, and for longer: at six samples against one.
+
+Neither cure was built. A late page would misdate the other agent's clock, and smaller pages would hardly keep up with the labels. Seed 2 then passed twice, with one storm and with four.
+
+**A model that suddenly slows down** to 400 ms a part, at 40 parts a second, left its line with no verdict for 6 s: the nodes judged parts whose stations had gone. A model that is that slow from the start gives all the verdicts that it can. This is a known issue.

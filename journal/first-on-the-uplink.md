@@ -23,3 +23,7 @@ Trying again straight after each harm cost the canary a fifth of the uplink. Wit
 
 **Cost.** On a wide uplink a prefetch takes about 5 s to reach full speed, and a lower rank takes about 3 s to return once a higher has ended.
 Each replica orders only its own bytes, which is enough while agents fetch from the leader. Within a plant, each machine fetches a rollback's target first, but a port serves its readers alike.
+
+## What a tester found
+
+A model that had written none of this gave the canary's plant a link of 2 Mbit/s, and then 300 kbit/s, on real processes. Another plant's prefetch of 150 MB took 17 to 19 s beside either, against 12.5 s in release 5. So a slow plant costs the others only the first 5 s.

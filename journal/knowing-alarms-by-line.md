@@ -53,3 +53,5 @@ Two more cases were mended later, each by a fact that HQ now keeps with the alar
 A replica of release 5 drops both fields, which only brings these two cases back.
 
 One alarm stood through three runs of 200 s with random kills, freezes and changes of leader, and others through old disks, restores, an upgrade and the way back.
+
+**A later tester,** also a model, killed an agent and a node under a failed challenge, on real processes, and took that node out of the fleet file. The alarm stood until it was accepted, also in an upgrade from release 5. There it stayed ended when the old agent returned.

@@ -49,4 +49,8 @@ Each agent hears each message once. So a node gives a new copy to the first such
 | Pair copies however far apart they are | With the agents down in turn, as in an upgrade, a real return to a product would be refused for ten minutes |
 
 Only the pairing was built. Copies pair within 30 s, since an agent that is held up for longer drops the message or its connection. Calls to one agent's API are never paired.
-If one agent alone hears a product, and within 30 s the other alone hears a return to it, that return is refused once, and its answer says so. The tests are of the rule: the tester's 103 rounds on real processes were not repeated.
+If one agent alone hears a product, and within 30 s the other alone hears a return to it, that return is refused once, and its answer says so.
+
+**A third tester,** a model too, ran 23 rounds without ids on real processes, with agents frozen and killed. Two refused the right product. In both, an agent had missed a message or taken it for a repeat, and its copy of a later return was paired with that one.
+An agent hears messages in order, so a copy now pairs only with a message after the last that its agent has heard. Both rounds then passed. Release 5 failed in 15.
+One of 14 further rounds returned to a product whose first announcement still had no answer. That counts as a repeat and is refused, before this change as after it.

@@ -12,3 +12,8 @@ Only the last was built. The line mate judges, stamps and records the part as it
 
 **Cost.** The frame crosses the LAN twice, which is slower than a refusal for a station that fails over. So the verdict names the node that was asked, as `via`, and the Go client avoids that one as if it had refused.
 If the line mate dies during the load, the line still stops until the load ends. A line mate of release 5 takes no such part, and the answer is 503 as before.
+
+## What a tester found
+
+A model that had written none of this tried it over HTTP on real processes. Frames of 60 MB, a slow frame and a list of outputs came through, and parts of another line were refused.
+Beside a frozen line mate each refusal takes 2 s, and that one may still judge the part later. A request that names a version, or an output that the node does not know, gets 503 and is not passed on.

@@ -19,3 +19,11 @@ A name that a line mate serves now waits up to 3 s for such a slot.
 
 **Cost.** After a changeover that was prepared in this way, each name runs on one node until the others have loaded it. The answer says so. A product with more names than a node has slots is still refused.
 Versions that the line has never loaded still go one at a time while the last product runs, since one may kill its node. A damaged copy is still found only after its load: another node then takes that name second.
+
+## What a tester found
+
+A model that had written none of this ran two cameras on two nodes of three slots, on real processes.
+
+**A line was called ready for a model that no node had.** The node that held it had just been killed, and its line mate still went by its last word. The agent now checks each name in `on_line_mates` against the nodes that answer.
+
+**What held.** Prepared changeovers lost no part with the cameras up to 8 s apart, after a correction, after a stop, and after a freeze of either node. Beside a node of release 5, the line refused such an announcement, as before.

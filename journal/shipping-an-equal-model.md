@@ -65,3 +65,8 @@ With that mended, it was within a factor of two at 18%, 57% and 74% of the momen
 ## A spell of lost labels
 
 After such a spell the gate had counted 4% of the labelled defects. That was `min_labelled_defects`, which [now counts each as one](counts-that-decided.md). The bet itself still levels the kinds. If only the lost parts lack their labels, those are just the parts that may be lost defects, so the others cannot stand in for them.
+
+## What a tester found
+
+A model that had written none of this rolled the serving version back during a shadow, on five real nodes. No part was lost. For one load, 65% of the verdicts were the withdrawn version's, and marked, against 25% in release 5.
+With the only keeper dead, nothing compares the serving version, and status says so. Once that node was excused, another took its place.
