@@ -1,9 +1,11 @@
 package site
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -31,11 +33,16 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) (decisions []plan.Dec
 	memory, named := s.rules.Memory(), versionsOf(o)
 	*receipt = api.Receipt{}
 	byModel := map[fleet.ModelName][]plan.Version{}
+	var unknown []string
 	for _, v := range named {
-		if _, known := s.rules.Files(v); !known && !slices.Contains(memory.Withdrawn, v) {
-			return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, v)
+		if _, known := s.rules.Files(v); known || slices.Contains(memory.Withdrawn, v) {
+			decisions = append(decisions, s.decisionsFor(o.Kind, v, named, byModel, receipt)...)
+		} else {
+			unknown = append(unknown, fmt.Sprintf("%.80q", v))
 		}
-		decisions = append(decisions, s.decisionsFor(o.Kind, v, named, byModel, receipt)...)
+	}
+	if len(unknown) > 0 {
+		return nil, rpc.Errorf(http.StatusBadRequest, "nothing was rolled back: plant %s has no version %s", s.plan.Plant, strings.Join(unknown, ", "))
 	}
 	affected, bare := s.weighLines(byModel, receipt)
 	repeat := !slices.ContainsFunc(named, func(v plan.Version) bool { return !memory.WithdrawnHere(v) })
