@@ -93,6 +93,7 @@ func TestCommandsReachArchivedVersions(t *testing.T) {
 	r.cut("p02")
 	r.run("hq", "replicas").says("1 part of the archive")
 	r.exits(1, "hq", "backup", filepath.Join(r.Dir(), "nightly.tar")).says("1 part of the archive")
+	r.run("rollback", "old5", "old75").says("old75", "repeat this rollback")
 	r.run("rollback", "--meta", "backbone=other").says("rolled back old", "repeat this rollback")
 	r.heal("*")
 	r.await(r.wholeHistory)

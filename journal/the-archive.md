@@ -60,7 +60,7 @@ A model that had written none of this aged a lab of real processes by 170 rollou
 |---|---|---|
 | After `restore --replace`, an archived version that lines had served named other files | An opening recalls nothing, so the replaced history's version of that name seemed new | A segment's hashes also say which versions it has, and with which files. The other one gets the longer name |
 | `rollback --meta` left out archived versions, with no word | The command names none, so none was recalled | The hashes include metadata. Those versions follow the rest in changes of their own, so no line waits for a disk |
-| A set that named an archived version suspended nothing | The replica took the name for a typing error | The order leaves it out |
+| A set that named an archived version suspended nothing | The replica took the name for a typing error | The order leaves it out. While the archive is lost, so does the rollback, which says so: with only the first half, it exited 1 and yet withdrew the rest |
 | `--dry-run` and `rollout plan` said that an archived version had never been published | Previews recalled nothing | They see what the command would |
 | `--expect-epoch` was always refused for an archived version | The command's own recall raised the epoch | The expectation moves with that recall |
 | `hq replicas` and the alert showed nothing to copy while segments were missing | They counted only models | They count segments too |
@@ -70,4 +70,4 @@ A model that had written none of this aged a lab of real processes by 170 rollou
 
 **A version stays longer than we had written.** The figures of `kestrel quality` name it for 200 series, which is about 100 later versions. Nothing leaves while a line misses the promotions either, since it may yet be offered any of them. And a webhook's place in the history moves only with an event, so changes that cause none wait for the next that does.
 
-**Open:** a history that loses takes its archive with it. To keep that, the index would need segments that hold no part of HQ's own history, and HQ may have no copy of them. The answer now says that the archive is dropped.
+**Open:** a history that loses takes its archive with it. To keep that, the index would need segments that hold no part of HQ's own history, and HQ may have no copy of them. The answer now says that the archive is dropped. If the losing history has published an archived version's files again, they count as deleted, and must be published once more.

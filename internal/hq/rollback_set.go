@@ -1,14 +1,18 @@
 package hq
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/archive"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 )
 
@@ -50,10 +54,18 @@ func (s *server) rollBackSet(ctx context.Context, in *struct{ Body api.RollbackS
 		anticipate(p.Request)
 		return out, nil
 	}
-	if out.Result, err = s.rollBack(ctx, p); err != nil {
+	var unread error
+	out.Result, err = s.rollBack(ctx, p)
+	// The versions in the state do not wait for a lost archive. Replicas have suspended them already.
+	if rest := rollout.WithoutArchived(s.machine.state(), command); errors.Is(err, archive.ErrUnavailable) && rest.IsSet() {
+		unread, p.ID, p.Command = err, pki.HashToken("rest of "+p.ID).String(), rest
+		out.Result, err = s.rollBack(ctx, p)
+	}
+	if err != nil {
 		return out, err
 	}
-	out.Details = append(out.Details, archiveLeftOut(s.rollBackArchived(ctx, p, command.Meta, &out.Result))...)
+	unread = cmp.Or(unread, s.rollBackArchived(ctx, p, command.Meta, &out.Result))
+	out.Details = append(out.Details, archiveLeftOut(unread)...)
 	// The metadata may by now select a version that was published after the rollback.
 	state := s.machine.state()
 	for _, v := range command.Members(state) {

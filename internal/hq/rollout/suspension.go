@@ -32,7 +32,7 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	if len(members) == 0 {
 		return plan.Decision{}, false
 	}
-	req.Command = withoutArchived(s, c)
+	req.Command = WithoutArchived(s, c)
 	change, _, _ := afterOrders(s, standing, members).Decide(unworded(req)) // a refusal has no change
 	if change == nil {
 		return plan.Decision{}, false
@@ -105,11 +105,11 @@ func hasDiverged(s *State, model fleet.ModelName) bool {
 
 // toSuspend returns the versions that a rollback has yet to withdraw, in the sequence of their orders.
 func toSuspend(s *State, c Rollback) []plan.Version {
-	return oldestFirst(s, without(withoutArchived(s, c).Members(s), s.IsWithdrawn))
+	return oldestFirst(s, without(WithoutArchived(s, c).Members(s), s.IsWithdrawn))
 }
 
-// withoutArchived leaves out the versions of a set that are in the archive. No line serves them, so they need no order.
-func withoutArchived(s *State, c Rollback) Rollback {
+// WithoutArchived leaves out the versions of a set that are in the archive. No line serves them, so they need no order.
+func WithoutArchived(s *State, c Rollback) Rollback {
 	c.Versions = without(c.Versions, func(v plan.Version) bool {
 		left, _ := archived(s, v, plan.Files{})
 		return left
