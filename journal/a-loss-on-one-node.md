@@ -34,5 +34,8 @@ A model tested this in labs of real processes. Three things broke, all at HQ, an
 | A version that was bad on a two-node line in each of two plants was never withdrawn, and status said "only on the node" of the first | HQ left out all named nodes at once, however many there were | It leaves out one at a time, as a plant does |
 | After the promotion, one node of six withdrew the version in both plants | The fleet's test had no suspects. Its limit is 0.5%, so one blind node in 200 would have done | It judges again without that node's plant, which tests itself |
 
+A fourth showed in simulation. Where equal versions disagreed on 11% of the defects at one node's camera, and on 1% elsewhere, that node's line was held in 6 of 12 half days, and in none on release 5.
+The margin was the plant's usual share, so only the weak demand for a net loss stood in the way. A line's or node's margin is now at least its own share of gained defects, and none of the 12 is held.
+
 **What held.** A bad version was withdrawn in fleets of one, two and three lines of two nodes, as in release 5. Two blind nodes of a line withdrew it. One node at recall 0.1, 0.5 or 0.6 was named, and withdrew nothing.
 Agents went from release 5 to this one, back and forward again on the same index, with no damage, and the counts went on rising.

@@ -42,9 +42,10 @@ func (a labelAlarm) rings(odds float64) bool { return a.ringing(odds) != 0 }
 func (a labelAlarm) ringing(odds float64) (found windows) {
 	var recent signs
 	var amongRecent [2]signs
-	cleared := a.own.cleared.lostShare()
+	least := a.own.cleared.lostShare()
 	if a.ofOneLine {
-		cleared = max(cleared, a.usual.cleared.lostShare())
+		// Its product or camera may be harder than the plant's others. An equal version then loses as many defects as it gains.
+		least = max(least, a.usual.cleared.lostShare(), floor(a.own.all.offset, a.own.all.lost+a.own.all.joint))
 	}
 	for i := range a.own.windows {
 		added := &a.own.windows[i]
@@ -56,7 +57,7 @@ func (a labelAlarm) ringing(odds float64) (found windows) {
 			continue
 		}
 		earlier := a.usual.all.less(&recent)
-		share := max(min(grossShare, ceiling(max(0, earlier.lost), max(0, earlier.lost+earlier.joint))), cleared)
+		share := max(min(grossShare, ceiling(max(0, earlier.lost), max(0, earlier.lost+earlier.joint))), least)
 		for j := range a.among {
 			share = max(share, new(amongRecent[j].less(&recent)).lostShare())
 		}

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -213,5 +214,22 @@ func TestASuspectNodeLiftsItsLinesCapBeforeAnyHold(t *testing.T) {
 	s.run(1, onMachines(nodeLosing(4), oneNode))
 	if after := s.verdict(s.standing).MayCap; len(before) != 8 || len(after) != 7 || slices.Contains(after, oneNode.Node.Line()) || len(s.story) > 0 {
 		t.Errorf("%v had a cap, and then %v; the story is %q", before, after, s.story)
+	}
+}
+
+// The versions are equal. They disagree on a tenth of the defects that one node's camera sees, and on a hundredth elsewhere.
+func TestANodeWithAHarderCameraIsNoSuspect(t *testing.T) {
+	for seed := range uint64(6) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		ofTen := func(m Machine) (n int64) {
+			for range 10 {
+				n += one(random.Float64() < map[bool]float64{true: 0.11, false: 0.01}[m == oneNode])
+			}
+			return n
+		}
+		s := mixedSite{newSite(4)}
+		if s.run(72, func(m Machine) []lot { return append(nodeLosing(ofTen(m)), lot{ofTen(m), confirmed(gainedDefect)}) }); len(s.story) > 0 {
+			t.Errorf("seed %d: the story is %q", seed, s.story)
+		}
 	}
 }
