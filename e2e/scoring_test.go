@@ -328,10 +328,23 @@ func TestALineOfOneNodeJudgesOnAfterAReferenceThatCrashesItsServingModel(t *test
 	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 1}]}\n", model: probe{Gate: gate}.folder(t)})
 	line := r.probeLine()
 	r.await(func() error { return line.goRound(plainFrame) })
+	r.publishProbe("v2", probe{Hardy: true})
+	rollout := r.rolloutFile("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
+
+	// A candidate's first load begins with one of v1, which the gate would hold up.
+	r.run("rollout", "start", rollout)
+	r.await(func() error {
+		if r.logged("p01/l01/n1", "msg=loaded version=v2") == 0 {
+			return errors.New("the node has not loaded v2")
+		}
+		return nil
+	})
+	r.run("rollout", "cancel", "v2")
+	r.awaitNodes("*", health.Current)
+
 	must(t, os.WriteFile(gate, nil, 0o600)) // no crashed model comes back
 	r.run(importFrames(t, r.Lab, poisonousFrame, 0, 1)...)
-	r.publishProbe("v2", probe{Hardy: true})
-	r.run("rollout", "start", r.rolloutFile("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate))
+	r.run("rollout", "start", rollout, "--reason", "now with the reference")
 	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Outcome == health.ReferencesTooFew })
 	must(t, line.goRound(plainFrame))
 }
