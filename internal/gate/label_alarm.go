@@ -45,7 +45,7 @@ func (a labelAlarm) ringing(odds float64) (found windows) {
 	least := a.own.cleared.lostShare()
 	if a.ofOneLine {
 		// Its product or camera may be harder than the plant's others. An equal version then loses as many defects as it gains.
-		least = max(least, a.usual.cleared.lostShare(), floor(a.own.all.offset, a.own.all.lost+a.own.all.joint))
+		least = max(least, a.usual.cleared.lostShare(), a.own.all.offset/(a.own.all.lost+a.own.all.joint+1))
 	}
 	for i := range a.own.windows {
 		added := &a.own.windows[i]
