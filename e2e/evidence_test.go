@@ -167,7 +167,11 @@ func (r *rig) keptNoBacklog(plant fleet.PlantID, healed time.Duration) {
 		for _, tally := range e.Report.Tallies {
 			keys[tally.Key] = true
 		}
-		if len(slices.Collect(e.Report.AllNodes())) > len(r.Nodes(fleet.Scope(plant))) || len(e.Report.Tallies) > len(keys) {
+		nodes := len(slices.Collect(e.Report.AllNodes()))
+		for _, renewal := range e.Report.Renewals {
+			nodes += len(renewal.Marks)
+		}
+		if nodes > len(r.Nodes(fleet.Scope(plant))) || len(e.Report.Tallies) > len(keys) {
 			r.t.Fatalf("%s reported a node or a tally twice: %s", m.From, m.Body)
 		}
 		if old[m.From] == nil {

@@ -95,3 +95,19 @@ func TestRestartedAgentsTellEarlierLabelsWhileTheNodesAreOff(t *testing.T) {
 	p.label(a, truth(0, 10))
 	p.awaitTold(a, 10)
 }
+
+func TestWithoutHQsWordEarlierLabelsLeaveWithLaterOnes(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 30, justNow)
+	p.told(a)
+	p.crash(a)
+	p.start(a)
+	p.settle(a)
+	p.label(a, truth(0, 10))
+	p.judge(30, 50, justNow)
+	p.settle(a)
+	p.label(a, truth(30, 50))
+	p.awaitTold(a, 30)
+}

@@ -79,3 +79,14 @@ func TestTheOtherAgentCountsAsSilentOnlyWhileHQHasListened(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImageDoesNotPassForNewerThanARecordThatHasBegunAgain(t *testing.T) {
+	const earlyImage, lateImage = 5, 900
+	begun := New(earlyImage)
+	begun.HQAnswered(&health.Confirmation{Epoch: 1}, s)
+	r := New(lateImage)
+	r.HQAnswered(&health.Confirmation{Epoch: 1, EarlierTotals: new(begun.Serial())}, s)
+	if record := r.Record(); record != Old {
+		t.Errorf("the record is %d", record)
+	}
+}
