@@ -263,6 +263,39 @@ func TestEachModelNameChoosesItsOwnVariant(t *testing.T) {
 	})
 }
 
+func TestARetaggedLineChangesProductBeforeItHasItsNewVariants(t *testing.T) {
+	if inVirtualTime(t, TestARetaggedLineChangesProductBeforeItHasItsNewVariants) {
+		return
+	}
+	r := up(t, setup{fleet: onePlant, settings: "uplink_cap: 1Mbps"})
+	must(t, r.cameras.stop())
+	roster := "plants: [{id: p01, lines: [{id: l01, models: [a, b, c], tags: {hw: orin}, nodes: 2}]}]"
+	apply := []string{"fleet", "apply", r.file("names.yaml", r.fleetText(roster)), "--retire", "p01/l01"}
+	names := []string{"a", "b", "c"}
+	for _, name := range names {
+		r.run("model", "publish", r.model(plan.Version(name+"-1"), withVariants(goodModel), 1_000_000), "--version", name+"-1", "--model", name)
+		apply = append(apply, "--initial", name+"-1")
+	}
+	r.run(apply...)
+	for _, node := range bothNodes {
+		r.storesVariants(node, "orin", "orin", "orin")
+	}
+	r.run("fleet", "apply", r.file("retag.yaml", r.fleetText(strings.Replace(roster, "orin", "xeon", 1))))
+	clock.Sleep(t.Context(), 3*time.Second)
+	r.cut("p01")
+	clock.Sleep(t.Context(), time.Minute)
+	for _, name := range names {
+		r.await(func() error {
+			if r.exitsWith("prepare", "l01", name) != 0 {
+				return fmt.Errorf("the line is not ready for %s", name)
+			}
+			return nil
+		})
+	}
+	r.heal("p01")
+	r.storesVariants(bothNodes[0], "xeon", "xeon", "xeon")
+}
+
 func TestStatusNamesANodeWhoseFallbackWouldComeTooLate(t *testing.T) {
 	if inVirtualTime(t, TestStatusNamesANodeWhoseFallbackWouldComeTooLate) {
 		return

@@ -58,7 +58,7 @@ A model followed the manual on real processes, with ONNX Runtime 1.24 and OpenVI
 | What | Mend |
 |---|---|
 | A spare of a new kind compared its variant with the last version's variant for that kind, which had never been tested either. Both missed 60% of the defects, so it passed after 40 s and marked nothing | A line's labels count for a pass only beside a baseline that has a basis on those nodes. A rollout with no such canary asks a person. The cost: that spare now marks its verdicts until the next version |
-| A retagged node that restarted before its download had ended ignored the variant on its disk. With the link cut it went back two versions, and with no older one it would have judged nothing | It keeps and loads the old variant until it has the new one |
+| A retagged node that restarted before its download had ended ignored the variant on its disk. With the link cut it went back two versions, and with no older one it would have judged nothing. It also deleted its parked names' variants at once, so a changeover waited for the link | It keeps and loads the old variant until it has the new one |
 | Failures were counted by version, so those of a wrong variant kept the right one resting, for up to 17 hours | Another variant starts with a clean record |
 | A line whose odd PC came last ran the shadow on all of its nodes, so none kept the fallback | That PC takes another's place |
 
@@ -69,4 +69,4 @@ Comparing the spare's recall with its line mates' would have let it pass by itse
 **Rules without a test.** Of 27 rules that were taken out in turn, nine left the tests of variants passing. Among them were the wave's wait for a pass, and a mixed line's need of labels for each variant. Each has a test now.
 
 **Left as it is.** While an agent fetches one variant, the nodes of the next can say that they cannot get the model from any source. A fleet file may give a node tags that fit no variant of its fallback, and a rollback then sends it one version further back.
-A retag still drops the old variants of parked names, and of the agents, at once.
+Agents keep only the variants that the tags choose now, so a node that loses its disk just after a retag waits for the link.

@@ -49,7 +49,7 @@ func (t *Track) goal(held func(plan.Digest) bool) goal {
 	case !listed || t.retire.asked || t.room == 0 && t.lastKnownGood().Version != "":
 		return goal{}
 	case t.notice != nil && t.notice.load.Version != "":
-		return goal{Item: t.atHand(t.notice.load, held), why: backward}
+		return goal{Item: atHand(t.obeyed.Plan, t.notice.load, held), why: backward}
 	case t.notice != nil && t.serving != "":
 		return goal{why: stranded}
 	case !t.fit() && !t.leftFor(next.Version):
@@ -102,7 +102,7 @@ func (t *Track) preloadFor(self fleet.Node) goal {
 
 // wayBack returns the goal of a node that may not go on with its version, or has none.
 func (t *Track) wayBack(held func(plan.Digest) bool) goal {
-	fallback, served := t.atHand(t.item(t.lastKnownGood().Version), held), t.history.Served.Version
+	fallback, served := atHand(t.obeyed.Plan, t.item(t.lastKnownGood().Version), held), t.history.Served.Version
 	switch {
 	case fallback.Version == "":
 		return goal{why: stranded}

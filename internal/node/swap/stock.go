@@ -13,7 +13,7 @@ func (t *Track) takeStock(held func(plan.Digest) bool) {
 	t.stocked, t.oldVariants = nil, nil
 	for _, v := range t.recent.versions {
 		due := t.item(v)
-		item := t.atHand(due, held)
+		item := atHand(t.obeyed.Plan, due, held)
 		if t.noteVariant(item); held(item.Model.Digest) && (t.versions.count(v) < failure || !t.resting(v)) {
 			if t.stocked = append(t.stocked, v); item != due {
 				t.oldVariants = append(t.oldVariants, v)
@@ -59,7 +59,7 @@ func (t *Track) fallback(r plan.Release) plan.Version { return t.choice().fallba
 func (t *Track) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item, keep []plan.Model) {
 	c := t.choice()
 	f, current := c.track, c.lastKnownGood()
-	onDisk := func(r plan.Release) bool { return held(t.atHand(t.item(r.Version), held).Model.Digest) }
+	onDisk := func(r plan.Release) bool { return held(atHand(t.obeyed.Plan, t.item(r.Version), held).Model.Digest) }
 	// A rest says when to load a fallback again. If its files went meanwhile, it would count as failed for good.
 	resting := first(c.older(current), func(r plan.Release) bool { return t.resting(r.Version) && onDisk(r) })
 	wanted := []plan.Version{current.Version, c.fallback(current).Version, resting.Version}
@@ -94,7 +94,7 @@ func (t *Track) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item,
 			fetch = item
 		}
 		keep = append(keep, item.Model)
-		if old := t.atHand(item, held); old != item {
+		if old := atHand(t.obeyed.Plan, item, held); old != item {
 			keep = append(keep, old.Model)
 		}
 	}

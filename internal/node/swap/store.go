@@ -155,7 +155,7 @@ func (n *Node) parkedItems(held func(plan.Digest) bool) []plan.Item {
 	for _, h := range histories {
 		c := choice{track: n.memory.Track(fleet.TrackID{Line: n.line.ID, Model: h.Model}), own: h.Own, served: h.Served, returned: h.Returned, works: h.Works}.settled()
 		for _, r := range c.track.Releases() {
-			if held(n.itemIn(n.memory.Plan, r.Version).Model.Digest) {
+			if held(atHand(n.memory.Plan, n.itemIn(n.memory.Plan, r.Version), held).Model.Digest) {
 				c.onDisk = append(c.onDisk, r.Version)
 			}
 		}
@@ -166,7 +166,7 @@ func (n *Node) parkedItems(held func(plan.Digest) bool) []plan.Item {
 	var items []plan.Item
 	for _, r := range slices.Concat(firsts, fallbacks) {
 		if item := n.itemIn(n.memory.Plan, r.Version); item.Model != (plan.Model{}) {
-			items = append(items, item)
+			items = append(items, slices.Compact([]plan.Item{atHand(n.memory.Plan, item, held), item})...)
 		}
 	}
 	return items

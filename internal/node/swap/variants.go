@@ -21,12 +21,12 @@ func (n *Node) itemIn(p *plan.Plan, v plan.Version) plan.Item {
 }
 
 // atHand returns the item, or in its place another variant that the disk still has from before the node's tags changed.
-// So a restart or a rollback does not wait for the download.
-func (t *Track) atHand(due plan.Item, held func(plan.Digest) bool) plan.Item {
+// So a restart, a rollback or a changeover does not wait for the download.
+func atHand(p *plan.Plan, due plan.Item, held func(plan.Digest) bool) plan.Item {
 	if due.Variant == "" || held(due.Model.Digest) {
 		return due
 	}
-	for _, other := range t.obeyed.Plan.Variants[due.Version] {
+	for _, other := range p.Variants[due.Version] {
 		if held(other.Model.Digest) {
 			return plan.Item{Version: due.Version, Model: other.Model, Variant: other.Name}
 		}
