@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -60,6 +61,9 @@ func (r *Record) timeline() *timeline {
 		case api.ActionPlanWaves:
 			running[e.Version] = wave{version: e.Version, from: e.Epoch, planned: e.Seq}
 		case api.ActionPass:
+			if strings.HasPrefix(e.Summary, fmt.Sprintf("wave %d of %s began", w.number, e.Version)) {
+				continue // it has waited for an approval, and nothing has passed
+			}
 			// A rollout that has waited for its product begins its first wave with such an entry.
 			if w.number > 0 || w.planned == 0 {
 				t.passes = append(t.passes, pass{w, e})
