@@ -65,11 +65,23 @@ The rule had shown no gain by itself, and in the run of all three no node hailed
 | With rule 2 | 389 of 14,045 | 15 of 1,943 | 11 of 3,996 | 0 |
 | Without | 104 of 18,776 | 219 of 2,540 | 0 of 4,004 | 0 |
 
+**With 135 nodes, a rollback can still collapse for a time,** with rule 2 or without. The core was 82 to 95% full beforehand, and the machine busy. Three pairs ran side by side, and half of the six rollouts had not finished after 40 s:
+
+| Variant | The rollback took, s | Unjudged in it | Late 5 to 10 s after it |
+|---|---|---|---|
+| With rule 2 | 4.0; 9.0; 34.9 | 0; 0; **8,414** | 1.5%; 0.2%; 0.1% |
+| Without | 7.4; 3.8; 7.0 | **26**; 0; **4** | 0; 4.1%; 0.4% |
+
+Each recovered by itself. The runs differ too much to rank the two. We did not trace the worst, in which other work may have taken the core.
+
 **Admission held, and has a price.** Of 12 lines, the first three were frozen, killed or had a disk that took 8 s to sync. The others had the model after 0.6, 0.6 and 1.6 s.
 But with both agents stopped for 30 ms in every 60, they had it after 15.7 s, and under release 5 after 0.5 s. With one agent frozen and the other restarted it was 7.3 s against 3.6. These are single runs on the busy machine.
 No test noticed if a rollback waited for admission to the very version that its line had queued for. The rule was right, and has a test now.
 
 **A schedule that failed once** with "behind its plant's newest plan" very likely had the cause that was mended soon after: the simulated HQ committed an order while it was closed, which the real one refuses.
 Without that mend, seed 554 fails with those words, as one of 500 schedules that put HQ back. With it, 700 such schedules pass. Seed 6 is of that kind, but the build on which it failed is lost.
+
+**`lab chaos --seed 11 --duration 3m` reported two breaches.** One was the check's: a first wave had waited for an approval, and the entry that began it was taken for a pass. `TestAWaveThatBeginsAfterAnApprovalHasNotPassed`.
+The other is open. A rollout had three waves, the first two in a plant where its product was not running. HQ's history says "wave 1 began, on *", and the check, which counts by the file, then took the other plant's verdicts for unauthorised. We did not mend that, or run the seed again.
 
 **Left as it is.** If a hung agent stays switched on while its name moves to another machine, nodes keep their streams to it for up to 60 s, by our reading. The manual says to switch it off, and to keep its address.
