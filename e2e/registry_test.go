@@ -134,7 +134,9 @@ func TestTheDocumentedUploadPublishesWithTarAndCurl(t *testing.T) {
 	must(t, err)
 	dir := r.model("v2", goodModel, smallModel)
 
-	shell := exec.Command("bash", "-euo", "pipefail", "-c", example)
+	// On a busy machine, the zeros that tar adds after the archive's end mark can come late.
+	const slowTar = `tar() { command tar "$@"; for _ in 1 2 3 4; do sleep 0.5; head -c 512 /dev/zero; done; }; `
+	shell := exec.Command("bash", "-euo", "pipefail", "-c", slowTar+example)
 	shell.Env = append(os.Environ(), "HQ="+operator.Replicas[0], "CA="+r.CA(), "TOKEN="+r.token("ci", "publisher"), "MODEL="+dir)
 	if out, err := shell.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)

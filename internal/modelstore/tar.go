@@ -61,6 +61,9 @@ func (s *Store) ReceiveTar(ctx context.Context, r io.Reader) (plan.Model, error)
 	if err := unpack(r, dir, func(size int64) error { return s.disk.checkRoom(dir, size) }); err != nil {
 		return plan.Model{}, diskError(err)
 	}
+	// tar pads an archive after its end mark, and curl fails if the answer comes while it is still sending that.
+	const mostPadding = 16 << 20
+	_, _ = io.CopyN(io.Discard, r, mostPadding) // the archive is whole already
 	upload, err := Scan(dir)
 	if err != nil {
 		return plan.Model{}, errors.Unwrap(err) // without the scratch folder's name
