@@ -51,7 +51,7 @@ func TestOnANarrowUplinkARollbackGoesFirstAndThenTheCanaries(t *testing.T) {
 	r := up(t, setup{fleet: eightPlants("hq_uplink: 8Mbps"), traffic: noLabels})
 	must(t, r.cameras.stop())
 	r.publishSized("v0", goodModel, size)
-	r.publishSized("v2", goodModel, size)
+	r.publishSized("v2", goodModel, size*3/2) // the canary has some left for the last step, even if it gets all that the rollback may spare
 	r.publish("v1b", goodModel)
 	for i, v := range []plan.Version{"v0", "v1b"} {
 		line := fmt.Sprintf("p0%d/l01", 7+i)
