@@ -59,7 +59,7 @@ return b.above(a.tolerated + max(0, a.own.cleared.netLoss(), a.usual.cleared.net
 
 ## What it costs, and what stays missed
 
-The slack was also what made false holds so rare. [The manual](../docs/gate-figures.md#wrong-decisions) has them beside release 5's.
+The slack also made false holds a little rarer. [The manual](../docs/gate-figures.md#wrong-decisions) has them beside release 5's.
 
 A node takes 1.8 times its oracle's time. It pays for odds that are six times higher, for not knowing the start, and for the four lost defects that a net loss needs. We tried no rule of its own for it.
 
@@ -67,3 +67,27 @@ The oracle also reads parts without labels, since it knows that defects and fals
 
 **On real nodes** the last bad verdict came sooner in both runs at 2% defects. At 10%, with labels within 5 s, it came later in both. We had guessed that the second look was the waste there. The likelier cause is the minute: the sound seconds before the fault hold six times as many labelled defects as those after it, so no window shows the loss until a new one begins. HQ's stretches are five minutes long.
 No plant has such rates, so we did not build finer windows. In one run three lines of four were held after 40 s, and the last served until 83 s. HQ already counts a held plant's earlier parts, but too coarsely. It could hold the fleet once alarms hold most of its lines, as a plant does. That is not built.
+
+## What a tester found
+
+The first count of false holds was 7 in 240 shifts, against release 5's 2. A model traced each of the seven. Five came from the surge alarm, which has not changed: release 5's gate, under the same bench and seed, rang in the same five shifts at the same minutes. So the count was 7 against 5.
+The other two were chance on one line and on one node, each with 7 confirmed lost defects among 57 or 78.
+
+Lines and nodes have no slack, and are tested by the dozen. So we tried ten times the odds for both:
+
+```go
+if l.ofOneLine {
+	return holdOdds + math.Log(10)
+}
+```
+
+| On the same streams | Release 5 | As it is | Ten times the odds |
+|---|---|---|---|
+| False holds in 800 shifts (seed 417729) | 6 | 8 | 4 |
+| Of those, by the label alarm | 3 | 5 | 1 |
+| A line at 0.90: median minutes to the hold (200 runs, seed 906017) | 144 | 81 | 119 |
+| The same (500 runs, seed 417729) | 174 | 112 | 135 |
+| One node at 0.50 (100 runs, seed 906017) | | 81 | 87 |
+
+It was not taken. It gives up about half of a line's gain, to close a gap of 2 in 800 that chance can explain. So false holds are not shown to be as rare as on release 5, only close to it.
+The line's median also depends much on the seed: 81 minutes is the best of the three that we ran.
