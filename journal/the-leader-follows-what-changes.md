@@ -53,6 +53,9 @@ Since the leader still has every node, a list costs no call to a plant, and a cu
 Plans, exchanges and copies of the log share one upgraded connection to each replica. Each call is a frame, and goes through the same handlers and checks as a request. So no message changed, the lab's tap still reads all, and a replica of release 5 is called as before.
 The stream within a plant would not do: it carries one question at a time, and pings nothing. A stream of unasked messages would save the frame that renews a poll, and need every rule of both ends anew.
 
+At first, calls waited for the answer to the upgrade: one round trip more than HTTP/2. On a 4 s link through a proxy, an agent's first exchange took 16 s of its 13, and a rollback on a new connection was as late. A longer limit for the dial did not help.
+Now calls follow the request at once, and are made again one by one if the replica refuses. To use HTTP/2 until the trunk is open was not tried: it would double the handshakes when all agents come back.
+
 ## Pacing
 
 An agent's least gap grew with the fleet, to 3 s, even if its plant was the only one to change. It now grows with the number of agents that have reported a change in the last 3 s. The confirmation of a rollback waits for nothing.

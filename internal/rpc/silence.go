@@ -85,6 +85,13 @@ func (c *pingedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// handshaken starts the limit at once. A handshake with the server has crossed the link, so no more need be timed.
+func (c *pingedConn) handshaken() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.timed, c.wrote = timedTrips, 0
+}
+
 func (c *pingedConn) silenceLimit() (limit time.Duration, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -37,7 +37,8 @@ func NewAgentClient(config *tls.Config, proxy *url.URL) *http.Client {
 
 // trunks is an http.RoundTripper.
 type trunks struct {
-	opener, single http.RoundTripper
+	opener *http.Transport
+	single http.RoundTripper
 
 	mu   sync.Mutex
 	open map[string]*trunk
@@ -47,16 +48,18 @@ func (ts *trunks) RoundTrip(req *http.Request) (*http.Response, error) {
 	if !OnTrunk(req.URL.Path) || req.Body == nil {
 		return ts.single.RoundTrip(req)
 	}
-	t := ts.to(req.URL.Host)
-	select {
-	case <-t.dialled:
-	case <-req.Context().Done():
-		return nil, req.Context().Err()
+	defer req.Body.Close()
+	body, err := io.ReadAll(req.Body)
+	if err != nil {
+		return nil, err
 	}
-	if errors.Is(context.Cause(t.life), errNoTrunk) {
-		return ts.single.RoundTrip(req)
+	resp, err := ts.to(req.URL.Host).call(req, body)
+	if !errors.Is(err, errNoTrunk) {
+		return resp, err
 	}
-	return t.call(req)
+	again := req.WithContext(req.Context())
+	again.Body = io.NopCloser(bytes.NewReader(body))
+	return ts.single.RoundTrip(again)
 }
 
 // to returns the trunk to a replica. Its dial outlasts the call that it is for, as net/http's does.
@@ -65,7 +68,7 @@ func (ts *trunks) to(addr string) *trunk {
 	defer ts.mu.Unlock()
 	t := ts.open[addr]
 	if t == nil || t.life.Err() != nil && (!errors.Is(context.Cause(t.life), errNoTrunk) || clock.Now() > t.began+trunkRetry) {
-		t = &trunk{began: clock.Now(), dialled: make(chan struct{}), queued: make(chan struct{}, 1), calls: map[uint32]*trunkCall{}}
+		t = &trunk{began: clock.Now(), queued: make(chan struct{}, 1), calls: map[uint32]*trunkCall{}}
 		t.life, t.end = context.WithCancelCause(context.Background())
 		ts.open[addr] = t
 		go t.run(ts.opener, addr)
@@ -78,10 +81,9 @@ type trunk struct {
 	began time.Duration
 	life  context.Context
 	end   context.CancelCauseFunc
-	// dialled is closed once tls is set, or life has ended.
-	dialled chan struct{}
-	tls     *tls.ConnectionState
-	queued  chan struct{}
+	// tls is set before any answer comes.
+	tls    *tls.ConnectionState
+	queued chan struct{}
 
 	mu    sync.Mutex
 	last  uint32
@@ -96,51 +98,35 @@ type trunkCall struct {
 	done   chan struct{}
 }
 
-func (t *trunk) run(opener http.RoundTripper, addr string) {
-	conn, err := t.dial(opener, addr)
+// run sends calls right behind the request for the upgrade. To wait for its answer would cost a rollback a round trip.
+func (t *trunk) run(opener *http.Transport, addr string) {
+	late := time.AfterFunc(timing.FirstByte, func() { t.end(context.DeadlineExceeded) })
+	defer late.Stop()
+	conn, err := askForTrunk(t.life, opener, addr)
 	if err != nil {
 		t.end(err)
-		close(t.dialled)
 		return
 	}
-	t.heard, t.used = clock.Now(), clock.Now()
-	close(t.dialled)
-	context.AfterFunc(t.life, func() { _ = conn.Close() })
+	state := conn.ConnectionState()
+	t.mu.Lock()
+	t.tls, t.heard, t.used = &state, clock.Now(), clock.Now()
+	t.mu.Unlock()
 	var writer sync.WaitGroup
-	writer.Go(func() { t.end(t.write(conn)) })
-	t.end(t.read(bufio.NewReader(conn)))
+	writer.Go(func() { t.write(conn) })
+	r := bufio.NewReader(conn)
+	if err = trunkAccepted(r); err == nil {
+		late.Stop()
+		err = t.read(r)
+	}
+	t.end(err)
 	writer.Wait()
 }
 
-func (t *trunk) dial(opener http.RoundTripper, addr string) (io.ReadWriteCloser, error) {
-	ctx, cancel := context.WithTimeout(t.life, timing.FirstByte)
-	defer cancel()
-	req, err := newPost(ctx, addr, pathTrunk, nil)
-	if err != nil {
-		return nil, err
+func (t *trunk) call(req *http.Request, body []byte) (*http.Response, error) {
+	if t.life.Err() != nil {
+		return nil, context.Cause(t.life)
 	}
-	req.Header.Set("Connection", "Upgrade")
-	req.Header.Set("Upgrade", trunkProtocol)
-	resp, err := opener.RoundTrip(req)
-	if err != nil {
-		return nil, err
-	}
-	conn, upgraded := resp.Body.(io.ReadWriteCloser)
-	if resp.StatusCode != http.StatusSwitchingProtocols || !upgraded {
-		_ = resp.Body.Close()
-		return nil, errNoTrunk
-	}
-	t.tls = resp.TLS
-	return conn, nil
-}
-
-func (t *trunk) call(req *http.Request) (*http.Response, error) {
-	defer req.Body.Close()
-	text := bytes.NewBufferString(req.URL.Path + "\n")
-	if _, err := text.ReadFrom(req.Body); err != nil {
-		return nil, err
-	}
-	f, c := trunkFrame{kind: plainCall, data: text.Bytes()}, &trunkCall{done: make(chan struct{})}
+	f, c := trunkFrame{kind: plainCall, data: append([]byte(req.URL.Path+"\n"), body...)}, &trunkCall{done: make(chan struct{})}
 	if req.Header.Get("Content-Encoding") == "gzip" {
 		f.kind = packedCall
 	}
@@ -193,7 +179,7 @@ func (t *trunk) send(f trunkFrame) {
 }
 
 // write sends what is queued, and a ping whenever the connection has been quiet in either direction.
-func (t *trunk) write(conn io.Writer) error {
+func (t *trunk) write(conn io.Writer) {
 	timer := time.NewTimer(linkPing)
 	defer timer.Stop()
 	for wrote, pinged := clock.Now(), clock.Now(); ; {
@@ -203,7 +189,8 @@ func (t *trunk) write(conn io.Writer) error {
 		t.queue = nil
 		t.mu.Unlock()
 		if idle {
-			return errTrunkIdle
+			t.end(errTrunkIdle)
+			return
 		}
 		if now >= due {
 			queue, pinged = append(queue, trunkFrame{kind: ping}), now
@@ -214,7 +201,7 @@ func (t *trunk) write(conn io.Writer) error {
 		}
 		if data != nil {
 			if _, err := conn.Write(data); err != nil {
-				return err
+				return // the read fails too, but first gets the replica's reason
 			}
 			wrote = now
 			continue
@@ -224,7 +211,7 @@ func (t *trunk) write(conn io.Writer) error {
 		case <-t.queued:
 		case <-timer.C:
 		case <-t.life.Done():
-			return nil
+			return
 		}
 	}
 }

@@ -177,6 +177,37 @@ func TestATrunkOpensThroughAProxyBeyondASlowLink(t *testing.T) {
 	}
 }
 
+// A rollback on a new connection waits for every round trip. This replica says nothing after TLS until a call has come.
+func TestTheFirstCallDoesNotWaitForTheTrunkToBeAccepted(t *testing.T) {
+	t.Parallel()
+	first := make(chan trunkFrame, 1)
+	r, addr := newTrunkRig(t, pki.AgentName("p01", 1), func(http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			conn, buffered, err := http.NewResponseController(w).Hijack()
+			if err != nil {
+				return // the call fails
+			}
+			defer conn.Close()
+			f := trunkFrame{kind: ping}
+			for err == nil && f.kind == ping {
+				f, err = readTrunkFrame(buffered.Reader, func() {})
+			}
+			if err == nil {
+				first <- f
+			}
+		})
+	})
+	_, err := Call[string](t.Context(), r.client, addr, PathPlan, trunkOrder{})
+	select {
+	case f := <-first:
+		if !bytes.HasPrefix(f.data, []byte(PathPlan)) {
+			t.Errorf("the replica got %q", f.data)
+		}
+	default:
+		t.Errorf("no call came: %v", err)
+	}
+}
+
 // The agent's pings wait behind the call, so only the replica can show that the link works.
 func TestALargeCallCrossesANarrowLink(t *testing.T) {
 	t.Parallel()
