@@ -11,10 +11,10 @@ and a wide wave leaves 3,000 lifted ones. The step kept the leader's lock for ov
 
 Lifted holds now have an index by scope. The test counts bytes: four times the lines took 13 times as many.
 
-The benchmark then passed, in two runs of two. The manual has the second. The first was before the changes to assessments, gates and the search for a plant, and took 0.72 cores at rest, 2.99 in the busiest second, and 530 to 1,278 MB. `status` took 150 ms.
-`rollback --wait` took 10.7 s. In the second it took 9.8 s, of which the plans took 4.7. We have not found the rest. The first run's profiles suggest a change of leader on starved cores, but the confirmations of 2,000 agents now also come together, and that may be the cause.
+The benchmark then passed, in two runs of two. The second took 0.67 cores at rest, 2.39 in the busiest second, and 572 to 1,183 MB. The first was before the changes to assessments, gates and the search for a plant, and took 0.72 cores at rest, 2.99 in the busiest second, and 530 to 1,278 MB. `status` took 150 ms.
+`rollback --wait` took 10.7 s. In the second it took 9.8 s, of which the plans took 4.7. The first run's profiles suggest a change of leader on starved cores. [On quiet ones](#what-a-tester-found) it took 1.8 s.
 
-A comparison in turn with release 5, on 32 quiet cores with 100 plants and 2,000 names, gave no ratio. We had allowed each run 85 s, which cut off all three of release 5 and two of this release. The manual has the one that ended.
+A comparison in turn with release 5, on 32 quiet cores with 100 plants and 2,000 names, gave no ratio. We had allowed each run 85 s, which cut off all three of release 5 and two of this release. The one that ended took 0.48 cores at rest, 2.05 in the busiest second and 533 MB, with `status` in 86 ms and `rollback --wait` in 0.43 s.
 
 ## Where the rest went
 
@@ -74,3 +74,34 @@ An existing test then failed: a cut-off plant's counts were in an exchange that 
 
 The gate works every line out anew at each look, on one core and under the lock. With 20,000 lines that is most of a second, so the busiest second cannot come near one core. Its tallies of each line and wave take 112 MB.
 Next would be a gate that keeps each line's odds, and a lease that is kept for each plant, which is 12% at rest with 2,000 names.
+
+## What a tester found
+
+A second model found two faults in the trunk by reading it. Both were new since release 5, and each is mended, with a test that failed first.
+
+- **A report that took over 3.5 s to upload never arrived.** The agent's pings waited behind it, so the agent heard nothing, dropped the trunk and began again. HTTP/2's window updates had hidden that need. The replica now answers each piece of a large call with a ping.
+- **No trunk opened through a proxy beyond a link of over 3.25 s.** Four round trips shared a limit that was meant for three.
+
+It timed both releases in turn on 32 quiet cores, with `--hold 4s`. Time allowed two runs of release 5 and one of this release for each fleet, so small differences mean nothing. With 240 plants, 30,000 nodes, 2,000 names and 100 rollouts:
+
+| | Release 5 | Now | Target |
+|---|---|---|---|
+| Cores at rest | 1.04–1.05 | 0.97 | 0.2 |
+| In the busiest second | 3.16–3.29 | 3.11 | 0.7 |
+| Most memory, MB | 1,117–1,194 | 1,268 | 400 |
+| `status`, ms | 338–350 | 158 | 100 |
+| `rollback --wait`, s | 1.9–2.5 | 1.2 | 0.6 |
+| The waves, s | 60–64 | 25 | |
+
+**Every target is missed, and the leader's cores and memory are no better than release 5's.** The gain is in the waits.
+With 100,000 nodes this release ended in 153 s, and `rollback --wait` took 1.8 s, so the 10 s above were most likely starved cores. Release 5 was still in its waves when we stopped it at 190 s, both times.
+
+These held, on real processes:
+
+- 107 rollbacks, with frozen and dead replicas, restarts of HQ and agents together, and a proxy that forgot, reset, stalled or refused connections. 61 ran in a fleet with agents and nodes of release 5. No bad verdict came after `--wait` had succeeded, and a frozen node made it time out. A dead or frozen replica did not delay the last bad verdict.
+- A frozen node showed in status after 20 s, and its wave did not pass.
+- The brief status, which uses the sums, never differed from a steady full one in 3,700 comparisons under faults.
+- Of 700 totals on a tapped link, none was one to nine labels larger than another. Some had equal sizes and other counts, in a run that put agents back from images. We did not check which labels those shared.
+
+A restart of all of HQ forgets the committed serial numbers, even of agents that fell silent long before. That is meant, but the manual did not say so.
+On a link of 3.8 s, one run each, `rollback --wait` took 7.6 s where release 5 took 3.9, and 19 s for 13 after a healed cut. With a dead or frozen leader they were level. We did not trace the difference.
