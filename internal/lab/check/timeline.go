@@ -34,6 +34,8 @@ type wave struct {
 	from, to plan.Epoch
 	// planned is the entry that chose the rollout's required lines.
 	planned uint64
+	// leftOut counts the file's first waves that HQ has dropped, since their lines made another product. number includes them.
+	leftOut int
 }
 
 type pass struct {
@@ -61,15 +63,18 @@ func (r *Record) timeline() *timeline {
 		case api.ActionPlanWaves:
 			running[e.Version] = wave{version: e.Version, from: e.Epoch, planned: e.Seq}
 		case api.ActionPass:
-			if strings.HasPrefix(e.Summary, fmt.Sprintf("wave %d of %s began", w.number, e.Version)) {
+			if strings.HasPrefix(e.Summary, fmt.Sprintf("wave %d of %s began", w.number-w.leftOut, e.Version)) {
 				continue // it has waited for an approval, and nothing has passed
 			}
 			// A rollout that has waited for its product begins its first wave with such an entry.
 			if w.number > 0 || w.planned == 0 {
 				t.passes = append(t.passes, pass{w, e})
+			} else {
+				w.leftOut = max(0, slices.IndexFunc(r.releases[e.Version].Waves, func(first Wave) bool { return strings.HasSuffix(e.Summary, ", on "+string(first.On)) }))
+				w.number = w.leftOut
 			}
 			if end(e.Version, e.Epoch); w.number < len(r.releases[e.Version].Waves) {
-				running[e.Version] = wave{version: e.Version, number: w.number + 1, from: e.Epoch, planned: w.planned}
+				running[e.Version] = wave{version: e.Version, number: w.number + 1, from: e.Epoch, planned: w.planned, leftOut: w.leftOut}
 			} else if t.promoted[e.Version] == 0 {
 				t.promoted[e.Version] = e.Epoch
 			}
