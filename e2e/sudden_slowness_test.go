@@ -9,7 +9,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/platform/wire"
 	"kestrel/oip"
 	"kestrel/station"
@@ -44,5 +43,7 @@ func TestANodeWhoseModelSuddenlySlowsDownGoesOnGivingVerdicts(t *testing.T) {
 		time.Sleep(time.Second / perSecond)
 	}
 	parts.Wait()
-	knownissue.Expect(t, verdicts.Load() > 0, "no part had a verdict in two seconds, in which the model could judge five")
+	if verdicts.Load() == 0 {
+		t.Error("no part had a verdict in two seconds, in which the model could judge five")
+	}
 }

@@ -39,7 +39,7 @@ func TestABaselineThatSlowsDownUnderAHoldIsLoadedAgain(t *testing.T) {
 	const line = "p01/l01"
 	r := up(t, setup{fleet: onePlant, traffic: func(o *traffic.Options) {
 		noLabels(o)
-		o.Rate, o.DefectRate = 10, 0
+		o.Rate, o.DefectRate = 20, 0
 	}})
 	r.publish("v2", except(goodModel, runtime.Override{Scope: fleet.Everything, OddFrames: new(true)}))
 	r.publish("v3", runtime.Sim{})

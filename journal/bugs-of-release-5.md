@@ -390,7 +390,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [An agent's second question announced a corrected product again](bugs/second-question-announces-again.md) | fixed |
 | [The PyTorch runner's own sample failed a sound model's load](bugs/runners-own-sample-fails-a-load.md) | narrowed: a model that also has a scratch buffer |
 | [Two agents that start together on old or empty disks call a failed line `ok`](bugs/new-agents-vouch-for-each-other.md) | open |
-| [Two MQTT announcements in a row reached the nodes in either order](bugs/announcements-in-a-row-swap-places.md) | narrowed: a burst of over nine, a call that is 250 ms late, or [a cut](../docs/known-issues.md#lines) |
+| [Two MQTT announcements in a row reached the nodes in either order](bugs/announcements-in-a-row-swap-places.md) | narrowed: a burst of over nine, a call that is 250 ms late, or [a cut](../docs/known-issues.md) |
 | [A PyTorch model that learns only from normal parts passed defects unmarked](bugs/model-learns-only-from-normal-parts.md) | narrowed: a write through a rare view that no schema admits |
 | [A PyTorch model's buffers of one byte shared their memory](bugs/one-byte-buffers-share-memory.md) | fixed |
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |

@@ -94,3 +94,15 @@ slowness to call itself overloaded, as we had guessed. We took its rules out one
 A node holds a late part back and judges the next ones. The client took that for silence, and gave two nodes the parts of three. It now passes over only a node that has judged nothing meanwhile.
 On processes, over 10 s at 1.1, 1.2, 1.5 and 2 times the capacity, in three alternate rounds, the share went from 0.919–0.939 to 0.942–0.972. The machine was quieter than for the 0.86 above.
 An earlier run of the old client that day gave 0.899.
+
+## A model that suddenly slows down
+
+The queue reckoned its backlog in the usual time, which one turn may move only a little. From 1 ms to 400 ms that took some twenty turns, or 8 s, in which the node let in far more than a second of work.
+Those parts held the station's connections until it gave up, so the node also saw too few arrivals to know that it was overloaded. The test of a baseline that slows down under a hold failed about one run in seven for that.
+
+| Rule | Failed runs at 10 and 20 parts a second |
+|---|---|
+| After two slow turns, refuse what has waited for a second of work. The parts still held the connections | 2 and 10 of 12 |
+| **Once slow turns in a row make up over a second, reckon the backlog at the fastest of them, also for the parts that wait already** | 0 and 0 of 24 |
+
+The usual time still decides whether a version is too slow. The cost: behind two or more slow frames in a row that take over a second together, waiting parts are refused, where they were late.

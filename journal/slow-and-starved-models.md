@@ -42,7 +42,7 @@ The manual also said that the fallback's verdicts are marked, and they were not,
 An older case then showed the harm: on a line that had outgrown its version, the fallback passed 721 of 956 defective parts unmarked, where release 5 passed none. A slow version now counts as given up on the line's parts, which marks them.
 So a line that is only a little too fast for its version has all its parts marked for minutes, where release 5 left a few unjudged.
 
-A second tester, also a model, found two [open](../docs/known-issues.md#lines) cases. A blind candidate that came while the slow version rested passed about 340 defects unmarked, and was held after 53 s. Release 5 held it within 16 s, after 74. And under a hold no fallback is loaded, so over half of the parts went unjudged.
+A second tester, also a model, found two [open](../docs/known-issues.md) cases. A blind candidate that came while the slow version rested passed about 340 defects unmarked, and was held after 53 s. Release 5 held it within 16 s, after 74. And under a hold no fallback is loaded, so over half of the parts went unjudged.
 Rollbacks of either version, stop orders, `--to`, a way back, changeovers and restarts all gave the right marks.
 
 ## A candidate beside the stand-in

@@ -28,6 +28,8 @@ const (
 	fewTurns = 8
 	// manyTurns is how many it takes to tell it within a few percent.
 	manyTurns = 256
+	// turnNoise is what a busy machine may add to any turn.
+	turnNoise = 20 * time.Millisecond
 )
 
 var (
@@ -147,13 +149,29 @@ func (q *queue) steadyTime() time.Duration {
 // finish records a turn that has just ended.
 func (q *queue) finish(took time.Duration) {
 	// The cap keeps one slow turn from closing the queue.
-	q.usual += (min(took, 2*q.usual+20*time.Millisecond) - q.usual) / fewTurns
+	q.usual += (min(took, 2*q.usual+turnNoise) - q.usual) / fewTurns
 	q.times = append(q.times[max(0, len(q.times)+1-manyTurns):], took)
 	now := time.Now()
 	q.finished = append(q.finished, finishedTurn{now, took})
 	for len(q.finished) > fewTurns && now.Sub(q.finished[0].ended) > loadWindow {
 		q.finished = q.finished[1:]
 	}
+}
+
+// slowedTo returns the least that the latest turns took, if that is clearly more than usual and they make up over maxBacklog
+// of work, or else zero. The usual time needs some twenty turns to follow a model that is suddenly far slower. There must be
+// more of them than one slow frame, or one pause of the machine, can hit.
+func (q *queue) slowedTo() time.Duration {
+	for turns := q.room + 1; turns <= len(q.times); turns++ {
+		least := slices.Min(q.times[len(q.times)-turns:])
+		if least <= q.usual*4/3+turnNoise {
+			break
+		}
+		if least*time.Duration(turns) > maxBacklog*time.Duration(q.room) {
+			return least
+		}
+	}
+	return 0
 }
 
 // take does the work in its turn.
@@ -196,13 +214,13 @@ func (q *queue) join(due time.Time, lead time.Duration) (*ticket, error) {
 
 // startOf returns when a new part will begin, if no other comes.
 func (q *queue) startOf(t *ticket, now time.Time) time.Time {
-	free := now
+	free, turn := now, max(q.usual, q.slowedTo())
 	if len(q.working) == q.room {
-		free = later(now, q.working[0].began.Add(q.usual))
+		free = later(now, q.working[0].began.Add(turn))
 	}
 	for _, ahead := range q.waiting {
 		if t.late || !ahead.late {
-			free = later(free, ahead.readyAt).Add(q.usual / time.Duration(q.room))
+			free = later(free, ahead.readyAt).Add(turn / time.Duration(q.room))
 		}
 	}
 	return later(free, t.readyAt)
@@ -236,12 +254,17 @@ func (q *queue) pass() {
 		q.busyFor = 0
 		return
 	}
-	share := q.usual / time.Duration(q.room)
+	share, slowed := q.usual/time.Duration(q.room), q.slowedTo()/time.Duration(q.room)
+	ahead := slowed
 	q.waiting = slices.DeleteFunc(q.waiting, func(t *ticket) bool {
 		t.waited += share
-		refused := q.overloaded && t.late && t.asked && t != next
+		// A part that was let in at the old speed may now get its turn only after its station has left.
+		tooFarBack := slowed > 0 && now.Sub(t.readyAt)+ahead > maxBacklog
+		refused := (q.overloaded || tooFarBack) && t.late && t.asked && t != next
 		if refused {
 			t.turn <- ErrBusy
+		} else if t != next {
+			ahead += slowed
 		}
 		return refused || t == next
 	})
