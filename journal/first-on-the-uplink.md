@@ -27,3 +27,16 @@ Each replica orders only its own bytes, which is enough while agents fetch from 
 ## What a tester found
 
 A model that had written none of this gave the canary's plant a link of 2 Mbit/s, and then 300 kbit/s, on real processes. Another plant's prefetch of 150 MB took 17 to 19 s beside either, against 12.5 s in release 5. So a slow plant costs the others only the first 5 s.
+
+## A slow reader looked harmed
+
+`TestACanaryOnASlowLinkHoldsUpNoOtherPlantsDownload` failed in 6 of 24 runs. A reader on a slow link asks in bursts, so periods showed twice its rate, and then nothing. The bursts became its best rate, and each later period looked like harm.
+The test is unchanged. Each row below was run on it, and on the test of a narrow uplink. The constants are tuned on those two, and no third case was run.
+
+| Rule | Slow link fails | Narrow uplink fails |
+|---|---|---|
+| Measure over the pauses too, and blame no stream for over twice what it took | 7 of 32 | 0 of 16 |
+| And a rise of the best rate must last two periods | 2 of 64 | 1 of 32 |
+| Instead, take a rise back if a pause follows | 8 of 64 | 0 of 48 |
+| And blame only a loss that fits a full uplink | 4 of 64 | 11 of 32 |
+| **The second, with 2 s to learn the best rate first, slower learning afterwards, and larger steps where they are safe** | 0 of 96 | 0 of 96 |
