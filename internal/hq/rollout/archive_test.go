@@ -145,6 +145,7 @@ func firstRequest() rollout.Request {
 }
 
 func TestVersionsThatAreOverLeaveTheStateWithTheirEntries(t *testing.T) {
+	t.Parallel()
 	w := aged(t)
 	if got, want := fmt.Sprint(slices.Sorted(maps.Keys(w.lean.Models))), "[v10 v11 v12 v13 v14 v15 v16 v17 v4 v9]"; got != want {
 		t.Errorf("the state has %s, want %s", got, want)
@@ -160,6 +161,7 @@ func TestVersionsThatAreOverLeaveTheStateWithTheirEntries(t *testing.T) {
 }
 
 func TestTheArchiveForgetsNoNameFilesOrRequest(t *testing.T) {
+	t.Parallel()
 	for name, req := range map[string]rollout.Request{
 		"other files under an old name":  rollout.NewRequest(rollout.Publish{Version: "v5", Model: rollout.PublishOf("other").Model}),
 		"old files under a new name":     rollout.NewRequest(rollout.Publish{Version: "new", Model: rollout.PublishOf("v5").Model}),
@@ -168,6 +170,7 @@ func TestTheArchiveForgetsNoNameFilesOrRequest(t *testing.T) {
 		"another request with an old id": {ID: "first", By: "bob", Command: rollout.Freeze{}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := aged(t)
 			ignorant, _, ignorantErr := w.lean.Enact(req)
 			_, err := w.do(req)
@@ -180,6 +183,7 @@ func TestTheArchiveForgetsNoNameFilesOrRequest(t *testing.T) {
 }
 
 func TestACommandThatNeedsALostSegmentIsRefusedAndNoOtherIs(t *testing.T) {
+	t.Parallel()
 	w := aged(t)
 	w.check(w.archive.Store.Keep())
 	if _, err := w.archive.For(t.Context(), w.lean, rollout.NewRequest(rollout.PublishOf("v5"))); !errors.Is(err, archive.ErrUnavailable) {
@@ -195,6 +199,7 @@ func TestACommandThatNeedsALostSegmentIsRefusedAndNoOtherIs(t *testing.T) {
 }
 
 func TestAPlantsPlanKeepsItsPlaceWhenItsLastChangeLeavesTheState(t *testing.T) {
+	t.Parallel()
 	w := aged(t)
 	w.lean = rollout.Commit(t, w.lean, rollout.DeleteModel{Version: "v9"})
 	w.full = w.lean
@@ -238,6 +243,7 @@ func (w *twins) checkReading(versions ...plan.Version) {
 }
 
 func TestAnAgedHistoryKnowsItsOwnPastAndNoOther(t *testing.T) {
+	t.Parallel()
 	young := rollout.Founded(t, rollout.Grid(3, 2))
 	young.Runs.Current, young.Level = 1000, 1
 	fork := rollout.Ship(t, young, "v2", "p1")
@@ -269,6 +275,7 @@ func TestAnAgedHistoryKnowsItsOwnPastAndNoOther(t *testing.T) {
 
 // TestRandomCommandsGetTheSameAnswersWithAnArchive draws commands on v1 to v5, most of which are in the archive.
 func TestRandomCommandsGetTheSameAnswersWithAnArchive(t *testing.T) {
+	t.Parallel()
 	start := aged(t)
 	rapid.Check(t, func(t *rapid.T) {
 		w := start
@@ -306,6 +313,7 @@ func otherHistory(t *testing.T, commands ...rollout.Command) *rollout.State {
 }
 
 func TestARestoreGivesNoArchivedVersionOtherFilesOrAnotherRecord(t *testing.T) {
+	t.Parallel()
 	w, others := aged(t), rollout.PublishOf("other").Model
 	s, _ := restoredOver(t, otherHistory(t, rollout.Publish{Version: "v5", Model: others}, rollout.PublishOf("v6")), w.lean)
 	for _, v := range []plan.Version{"v5", "v6"} {
@@ -320,6 +328,7 @@ func TestARestoreGivesNoArchivedVersionOtherFilesOrAnotherRecord(t *testing.T) {
 }
 
 func TestARestoreKeepsTheVersionsOfTheReplacedArchive(t *testing.T) {
+	t.Parallel()
 	s, result := restoredOver(t, aged(t).lean, otherHistory(t, rollout.PublishOf("w1")))
 	if !strings.Contains(text(result.Details), "archive is dropped") {
 		t.Errorf("the answer does not say what is lost: %q", result.Details)
@@ -329,6 +338,7 @@ func TestARestoreKeepsTheVersionsOfTheReplacedArchive(t *testing.T) {
 }
 
 func TestASetThatNamesAnArchivedVersionSuspendsTheOthers(t *testing.T) {
+	t.Parallel()
 	s, orders := aged(t).lean, rollout.NewReplicaOrders(nil)
 	sign := func(d plan.Decision) (plan.Order, error) { return plan.Order{Decision: d}, nil }
 	if o, _ := orders.Issue(s, rollout.NewRequest(rollout.Rollback{Versions: []plan.Version{"v17", "typo"}}), false, sign); o != nil {
