@@ -151,3 +151,8 @@ So the parts seem to have been held up in the test's own process, by that line's
 
 Builds in many checkouts had filled the disk with 70 GB of Go's cache. An agent then refused reference images, as it should, and a node stored no further model, probably for the same reason.
 In that run `TestTheWaiverOfALaterWave…` also got its hold before the first wave had passed. While it waits, it repeats a part that the candidate passes, and by reading, that rings the alarm if the baseline happens to reject it. It now repeats only an unmarked pass. We did not reproduce that failure.
+
+## Mutants that the schedules miss
+
+New draws in the simulation shift every seed. Two mutants then ran for over ten minutes without a breach: one that reads the answer to a dropped poll, and one by which a fleet file touches no plant. Each now has a direct test, which shows that the rule is kept, but no longer that the fleet needs it.
+A third, "a freeze keeps no node behind its line", seems to be caught only at a seed that also fails without it. It needs a scenario of its own.

@@ -37,6 +37,8 @@ Entries about no version, such as tokens and fleet files, stay in the state. So 
 | 3,000, a tenth withdrawn, with no archive | 171 ms | 131 ms | 5.2 MB | 739 kB |
 | 3,000, a tenth withdrawn | 3.7 ms | 14 ms | 0.79 MB | 57 kB |
 
+Ageing by 130,000 releases had not ended after 66 minutes on busy cores, so there is no figure for it.
+
 The history of one old version takes 3 ms at any age. A search for words that no entry has reads every segment: 135 ms after 3,000 releases, where it took 10.
 
 ## What went wrong

@@ -94,10 +94,15 @@ func (w *twins) do(req rollout.Request) (api.Result, error) {
 // age adds changes about no version, and then moves all that it can into the archive.
 func (w *twins) age() {
 	w.t.Helper()
-	for range archive.Recent {
-		name := fmt.Sprint("t", w.full.Seq)
-		for _, c := range []rollout.Command{rollout.CreateToken{Name: name, Role: plan.Labels, Plant: "p2", Hash: rollout.PublishOf(plan.Version(name)).Model.Digest}, rollout.RevokeToken{Name: name}} {
-			w.lean, w.full = rollout.Commit(w.t, w.lean, c), rollout.Commit(w.t, w.full, c)
+	name := fmt.Sprint("t", w.full.Seq)
+	token := rollout.CreateToken{Name: name, Role: plan.Labels, Plant: "p2", Hash: rollout.PublishOf(plan.Version(name)).Model.Digest}
+	for _, s := range []**rollout.State{&w.lean, &w.full} {
+		*s = rollout.Commit(w.t, *s, token)
+		for range 2 * archive.Recent {
+			note := &api.Entry{Seq: (*s).Seq + 1, Epoch: (*s).Epoch, Action: api.ActionNote, Summary: "time passes"}
+			next, err := (*s).Apply(&rollout.Change{After: (*s).Seq, Epoch: (*s).Epoch, Entry: note})
+			w.check(err)
+			*s = next
 		}
 	}
 	seal := rollout.Seal{After: w.lean.Past.Through()}

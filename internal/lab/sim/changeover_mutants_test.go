@@ -116,9 +116,9 @@ var changeoverMutants = map[string][]mutant{
 	"a line that has stopped its trays is soon prepared": {
 		{"a line that stands still awaits no tray", "node/swap/usage.go", " && n.before(n.usage.lastPart+pinnedFor+2*u.standstill)", ""},
 	},
-	"an announcement takes no slot in the usual pause between trays": {{"usual pauses are no standstill", "node/swap/usage.go", "+2*u.standstill", ""}},
-	"a load that hangs does not keep a node from stopping":           {{"a long load keeps the last node", "node/swap/quit.go", "served+longestQuit", "served+quitPatience"}},
-	"a load that hangs holds up no mate's rollback":                  {{"an overdue load yields its turn", "node/swap/line_mates.go", " && !t.yieldsTurn()", ""}},
+	"an announcement takes no slot in a short pause between long trays": {{"usual pauses are no standstill", "node/swap/usage.go", "+2*u.standstill", ""}},
+	"a load that hangs does not keep a node from stopping":              {{"a long load keeps the last node", "node/swap/quit.go", "served+longestQuit", "served+quitPatience"}},
+	"a load that hangs holds up no mate's rollback":                     {{"an overdue load yields its turn", "node/swap/line_mates.go", " && !t.yieldsTurn()", ""}},
 	"a node that dies in a product's first load holds up a changeover for seconds": {
 		{"unjudged parts end the wait for a silent mate", "node/swap/line_mates.go", "|| !t.busy(t.model):", "|| true:"},
 	},

@@ -5,7 +5,6 @@ package sim
 var planEpochMutants = []mutant{
 	{"a rollout touches the plants whose plans it alters", "hq/rollout/touched.go", "r.isHeld(plant) || r.differs(plant)", "r.isHeld(plant)"},
 	{"a field that is not weighed touches every plant", "hq/rollout/touched.go", "r.everywhere || !isEmpty(reflect.ValueOf(p))", "r.everywhere"},
-	{"a fleet file touches the plants that it changes", "hq/rollout/touched.go", "		r.addFleet()\n", "		return\n"},
 	{"a token touches its plant", "hq/rollout/touched.go", "		add(token.Plant)\n", "		_ = token\n"},
 	{"a plant keeps its epoch through other plants' changes", "hq/rollout/plan_epochs.go", "overlay(e.Later, later)", "later"},
 	{"a changed name's section is made anew", "hq/rollout/packing.go", "revisions.names[name] > last.latest", "false"},

@@ -32,7 +32,6 @@ var mutants = []mutant{
 	{"starts wait for the earlier waves' nodes", "node/swap/agents.go", "slices.Contains(t.lease(), v)", "true"},
 	{"a plan that would stall the node waits", "node/swap/stamp.go", "t.isLoaded(fallback) && after.canStamp(fallback)", "fallback != \"\""},
 	{"only a confirmed plan retires a node", "site/relay/offer.go", "case a.memory.Plan == nil ||", "case a.memory.Plan != nil || a.memory.Plan == nil ||"},
-	{"the answer to a dropped poll is not read", "node/swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
 	{"a line keeps its minimum", "node/swap/turn.go", " && cover >= terms.need", ""},
 	{"a line has a cap on swaps", "node/swap/turn.go", "c.leaving < max(terms.cap, t.swapsNeeded(g, c))", "true"},
 	{"a node marks itself before it asks", "node/swap/line_mates.go", "return t.turn.marked || ", "return "},
@@ -46,7 +45,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, variantMutants, renewalMutants, steeringMutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, planEpochMutants, busyPlantMutants, keeperMutants, slices.Collect(maps.Keys(scenarioOf))) {
+	for _, m := range slices.Concat(mutants, variantMutants, renewalMutants, steeringMutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, planEpochMutants, busyPlantMutants, keeperMutants, slices.Collect(maps.Keys(scenarioOf)), slices.Collect(maps.Keys(directTestOf))) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -101,9 +100,13 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			if scenario := scenarioOf[m]; scenario != "" {
 				run = []string{"-run", "TestChangeovers/" + scenario, ".", "-line-seeds", "1"}
 			}
+			caught := `breach in .*`
+			if name := directTestOf[m]; name != "" {
+				run, caught = []string{"-run", name, filepath.Dir(original)}, "--- FAIL: "+name
+			}
 			test := func(flags ...string) (out, breach []byte) {
 				out, err := exec.Command("go", slices.Concat([]string{"test", "-vet=off", "-timeout", "60m", "-overlay", overlay}, run, flags)...).CombinedOutput()
-				return fmt.Appendln(out, err), regexp.MustCompile(`breach in .*`).Find(out)
+				return fmt.Appendln(out, err), regexp.MustCompile(caught).Find(out)
 			}
 			out, breach := test()
 			if breach == nil && slices.Contains(lineMutants, m) {

@@ -176,15 +176,10 @@ var sharedNodes = map[string]func(c *cell){
 		c.awaitServing(10*time.Second, "c1")
 	},
 	"an announcement takes no slot in the usual pause between trays": func(c *cell) {
-		c.open("abc", 2, 2)
-		c.runSteadily("a", "b")
-		tray, pause := c.between(5*time.Second, 15*time.Second), c.between(5*time.Second, 15*time.Second)
-		c.after(4*(tray+pause)+tray, func() { c.announce("c", c.line...) })
-		for range 6 {
-			if c.lap(tray, pause, "a", "b") < 2 {
-				c.fail("trays of %s, %s apart, have missed parts", tray, pause)
-			}
-		}
+		c.announceBetweenTrays(c.between(5*time.Second, 15*time.Second), c.between(5*time.Second, 15*time.Second))
+	},
+	"an announcement takes no slot in a short pause between long trays": func(c *cell) {
+		c.announceBetweenTrays(15*time.Second, 5500*time.Millisecond)
 	},
 	"a changeover cuts short the first load of a later node": func(c *cell) {
 		c.open("abcd", 3, 3, 3)
@@ -274,4 +269,16 @@ func (c *cell) firstToLoad(v plan.Version) *node {
 	c.await(string(v)+" is loading", time.Minute, func() bool { return slices.ContainsFunc(c.line, loads) })
 	c.runFor(200 * time.Millisecond)
 	return c.line[max(0, slices.IndexFunc(c.line, loads))]
+}
+
+// announceBetweenTrays announces a third name while a line of two pauses as usual.
+func (c *cell) announceBetweenTrays(tray, pause time.Duration) {
+	c.open("abc", 2, 2)
+	c.runSteadily("a", "b")
+	c.after(4*(tray+pause)+tray, func() { c.announce("c", c.line...) })
+	for range 6 {
+		if c.lap(tray, pause, "a", "b") < 2 {
+			c.fail("trays of %s, %s apart, have missed parts", tray, pause)
+		}
+	}
 }
