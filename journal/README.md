@@ -7,6 +7,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 - [HQ catches up from its plants, and never merges](catching-up.md)
 - [Copies of HQ's log travel in chunks](large-copies.md)
+- [The past leaves HQ's state](the-archive.md)
 - [A plant's plan has the epoch at which it last changed](an-epoch-for-each-plant.md)
 - [Only a plan's changed sections are made and sent](plans-in-sections.md)
 - [HQ counts its replicas by their certificates](counting-replicas.md)
